@@ -86,7 +86,7 @@ class PassiveReadsIT {
   }
 
   @Test
-  void oneWhoseCodeBeginsToWriteIsNotAppliedTwice() throws Exception {
+  void noneIsAMismatchIfItsRoutineBeginsToWrite() throws Exception {
     String capture =
         underLoad(
             () -> {
@@ -95,8 +95,10 @@ class PassiveReadsIT {
                 execute(
                     deploy,
                     SHOWN + "LANGUAGE sql AS 'INSERT INTO visits DEFAULT VALUES; SELECT n'");
+                while (run(deploy, "SELECT at FROM visits LIMIT 1").isEmpty()) {
+                  Thread.sleep(20);
+                }
               }
-              awaitUnprobedReads(100);
             });
     rig.expectOnlyUndecidable(rig.replay(capture));
   }

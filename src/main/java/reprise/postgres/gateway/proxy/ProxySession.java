@@ -24,7 +24,6 @@ import reprise.postgres.gateway.record.Recording;
 import reprise.postgres.gateway.record.SessionMemory;
 import reprise.postgres.gateway.record.SessionOpening;
 import reprise.postgres.gateway.record.SessionRecorder;
-import reprise.postgres.gateway.statement.SimpleQuery;
 import reprise.postgres.gateway.statement.StateChanges;
 import reprise.postgres.gateway.wire.Cancels;
 import reprise.postgres.gateway.wire.LargeReplies;
@@ -32,7 +31,6 @@ import reprise.postgres.gateway.wire.LargeRequests;
 import reprise.postgres.gateway.wire.LoginRelay;
 import reprise.postgres.gateway.wire.OutgoingMessage;
 import reprise.postgres.gateway.wire.PendingCancel;
-import reprise.postgres.gateway.wire.Pipeline;
 import reprise.postgres.gateway.wire.ReportedSettings;
 import reprise.postgres.gateway.wire.UnsentMessages;
 import reprise.postgres.raw.GatewayControl;
@@ -41,9 +39,6 @@ import reprise.runtime.Futures;
 
 /** One client and its own server connection. Messages pass as they are, unless it is recorded. */
 final class ProxySession {
-  /** More than the sockets hold, so that a server would have waited for its client by then. */
-  private static final int MAX_UNREAD_BYTES = 16 << 20;
-
   /** What may wait for either peer beyond the kernel's buffer. Thousands may stall at once. */
   private static final int MAX_UNSENT_BYTES = 64 << 10;
 
@@ -55,10 +50,6 @@ final class ProxySession {
 
   private static final Loss UNTOLD =
       Loss.unrecordable("the server did not say which database a pooler's name stands for");
-  private static final Loss FORGOTTEN =
-      Loss.unrecordable(
-          "a client ran a prepared statement that did not fit in the gateway's heap: raise its"
-              + " heap_mib");
 
   private static final Logger LOG = LoggerFactory.getLogger(ProxySession.class);
   private static final Frame TERMINATE = OutgoingMessage.frameOf(Frontend.Signal.TERMINATE);
@@ -84,9 +75,6 @@ final class ProxySession {
     GONE
   }
 
-  /** The state of a session that a recording has lost, until it is greeted again. */
-  private record InGap(Recording recording, Loss why) {}
-
   /** Whether it is a replication connection that can also run SQL. */
   boolean runsUnrecordedSql;
 
@@ -107,7 +95,9 @@ final class ProxySession {
   private final Probes probes;
   private final KnownState known;
   private final IdleQueries idleQueries;
+  private final SessionGap gap;
   private final GapScreen gapScreen;
+  private final ReadAhead readAhead;
   private final FromServer fromServer;
   private final @Nullable SessionState login;
   private @Nullable SessionRecorder recorder;
@@ -115,15 +105,10 @@ final class ProxySession {
   private @Nullable SessionOpening sessionOpening;
   private @Nullable CompletableFuture<Done> clearance;
 
-  private @Nullable InGap inGap;
-
   /** The latest recording that has found it idle, and not greeted. */
   private @Nullable Recording idleIn;
 
-  /** Whether a message has gone to the server since its latest greeting. */
-  private boolean served;
-
-  /** Whether any has. Until then a pooler gives it no server process, and a question would. */
+  /** Whether a message has gone. Until then a pooler gives it no server process, and a question would. */
   private boolean used;
 
   /** Whether the server's latest message was a notice. */
@@ -134,9 +119,6 @@ final class ProxySession {
 
   /** Whether the server has said that it ends the session. */
   private boolean dismissed;
-
-  /** What has been read past a slow client at a capture's end, as charged to the budget. */
-  private long readPast;
 
   private long busySince;
   private boolean surveyDue;
@@ -179,6 +161,8 @@ final class ProxySession {
     probes = new Probes(pipe, worker.commons.deallocation(), worker.servesAReplica);
     known = new KnownState(probes, memory, login);
     idleQueries = new IdleQueries(pipe, probes, cancel);
+    gap = new SessionGap(worker.commons.veto());
+    readAhead = new ReadAhead(worker.commons.budget());
     gapScreen = new GapScreen(worker, reported, this::advance);
     fromServer = new FromServer();
   }
@@ -270,8 +254,8 @@ final class ProxySession {
 
   /** The gateway has joined a capture after it began to serve. */
   void joinedLate(Recording recording) {
-    if (served && recorder == null) {
-      inGap = new InGap(recording, Loss.BEFORE_JOINING);
+    if (recorder == null) {
+      gap.joinedLate(recording);
     }
   }
 
@@ -494,7 +478,7 @@ final class ProxySession {
       }
       return false;
     }
-    if (recorder == null && recording != null && (!isInGapOf(recording) || rejoins(recording))) {
+    if (recorder == null && recording != null && (!gap.isIn(recording) || rejoins(recording))) {
       if (!greet(recording, login)) {
         return false;
       }
@@ -503,10 +487,10 @@ final class ProxySession {
       return admitsRecorded(recorder, screening, next);
     }
     Recording current = worker.recording();
-    if (current != null && isInGapOf(current) && !gapScreen.admits(next, current)) {
+    if (current != null && gap.isIn(current) && !gapScreen.admits(next, current)) {
       return false;
     }
-    return !(worker.isHolding() || (current != null && !isInGapOf(current)))
+    return !(worker.isHolding() || (current != null && !gap.isIn(current)))
         || pipe.isCopyingIn()
         || "dcf".indexOf(type) >= 0
         || !(pipe.isIdle() || pipe.awaitsReady());
@@ -519,7 +503,7 @@ final class ProxySession {
 
   /** Joins a recording. Returns whether its first record is complete. */
   private boolean greet(Recording recording, SessionState login) {
-    served = false;
+    gap.greeted();
     recorder =
         new SessionRecorder(
             recording,
@@ -576,7 +560,7 @@ final class ProxySession {
         && !worker.isHolding()
         && phase() == Phase.SERVING
         && waiting.isEmpty()
-        && !isInGapOf(recording)
+        && !gap.isIn(recording)
         && whereabouts.place() == Whereabouts.Place.CAPTURED
         && clientState == ClientState.SENDING
         && pipe.isIdle();
@@ -591,21 +575,16 @@ final class ProxySession {
     return worker.recording() != null || worker.survey() != null;
   }
 
-  private boolean isInGapOf(Recording recording) {
-    return inGap != null && inGap.recording == recording;
-  }
-
   private void enterGap(SessionRecorder recorder, Loss why) {
-    inGap = new InGap(recorder.recording, why);
+    gap.enter(recorder.recording, why);
     dropRecorder();
   }
 
   /** Ends the session's gap, between two transactions, if it may. */
   private boolean rejoins(Recording recording) {
-    if (!served || worker.commons.veto().inForce() != null || !recording.takeGreeting()) {
+    if (!gap.leave(recording)) {
       return false;
     }
-    inGap = null;
     known.doubtLocks();
     return true;
   }
@@ -658,18 +637,9 @@ final class ProxySession {
     if (!screening.isDone(next)) {
       return false;
     }
-    Loss obstacle = screening.obstacle();
-    if (obstacle == null && memory.hasForgotten(next)) {
-      obstacle = FORGOTTEN;
-    }
-    if (obstacle == null && meetsAnImplicitBlock(recorder, next.type(), screening.query())) {
-      obstacle =
-          Loss.unrecordable(
-              "a client sent a simple query or a fast-path call with no Sync behind a pipeline");
-    }
+    Loss obstacle = Admission.obstacle(recorder, screening, memory, next);
     if (obstacle == null || pipe.isCopyingIn()) {
-      return (!recorder.isRestating() && recorder.batch.admits(next))
-          || (recorder.isReadyFor(next.type()) && knowsSequel(recorder, next));
+      return Admission.isDue(recorder, next, waiting);
     }
     // As for a Query, all before it must have been answered.
     boolean ready = recorder.isReadyFor('Q') && gapScreen.admits(next, recorder.recording);
@@ -678,34 +648,6 @@ final class ProxySession {
       enterGap(recorder, obstacle);
     }
     return ready;
-  }
-
-  /**
-   * No probe may begin a {@link Pipeline} that the client would not begin at once. So a Bind waits
-   * for the client's next message, without which the server would not answer it either.
-   */
-  private boolean knowsSequel(SessionRecorder recorder, Frame next) {
-    if (next.type() != 'B' || !recorder.probeWouldBeginPipeline() || pipe.isCopyingIn()) {
-      return true;
-    }
-    UnsentMessages.Sequel sequel = waiting.afterBind();
-    recorder.bindsForLater = sequel == UnsentMessages.Sequel.OTHER;
-    return sequel != UnsentMessages.Sequel.UNKNOWN;
-  }
-
-  /** Whether the recorder would end the client's block. */
-  private boolean meetsAnImplicitBlock(
-      SessionRecorder recorder, char type, @Nullable SimpleQuery query) {
-    if ((type != 'Q' && type != 'F')
-        || !reported.isAtLeast(18)
-        || !recorder.isReadyFor(type)
-        || pipe.isSkipping()
-        || recorder.sessionLog.inBlock) {
-      return false;
-    }
-    return query == null
-        ? type == 'F' && !pipe.isSettled()
-        : recorder.pipeline.hasBegun() && query.mayLeaveABlockOpen();
   }
 
   private void send(Frame frame) {
@@ -726,7 +668,7 @@ final class ProxySession {
       server.forward(frame);
       return;
     }
-    served = true;
+    gap.serving();
     used = true;
     gapScreen.taken();
     memory.checkInterval.used();
@@ -767,8 +709,8 @@ final class ProxySession {
     Recording current = worker.recording();
     if (recorder != null) {
       prolongGap(recorder.recording, recorder.sessionLog.loss());
-    } else if (inGap != null && mayBeCaptured()) {
-      prolongGap(inGap.recording, inGap.why);
+    } else if (gap.isOpen() && mayBeCaptured()) {
+      gap.prolong(busySince);
     } else if (whereabouts.place() == Whereabouts.Place.UNTOLD && current != null) {
       prolongGap(current, UNTOLD);
     }
@@ -870,19 +812,11 @@ final class ProxySession {
   }
 
   private boolean readsPast(Frame frame) {
-    long bytes = 2L * frame.length();
-    boolean reads =
-        recorder != null
-            && recorder.recording.isEnding()
-            && readPast < 2L * MAX_UNREAD_BYTES
-            && worker.commons.budget().take(bytes);
-    readPast += reads ? bytes : 0;
-    return reads;
+    return recorder != null && recorder.recording.isEnding() && readAhead.takes(frame);
   }
 
   private void caughtUp() {
-    worker.commons.budget().giveBack(readPast);
-    readPast = 0;
+    readAhead.release();
     fromServer.replies.release();
   }
 
