@@ -108,7 +108,10 @@ final class ProxySession {
   /** The latest recording that has found it idle, and not greeted. */
   private @Nullable Recording idleIn;
 
-  /** Whether a message has gone. Until then a pooler gives it no server process, and a question would. */
+  /**
+   * Whether a message has gone. Until then a pooler gives it no server process, and a question
+   * would.
+   */
   private boolean used;
 
   /** Whether the server's latest message was a notice. */
