@@ -4,7 +4,6 @@ import contextlib
 import functools
 import hashlib
 import json
-import re
 import signal
 import time
 
@@ -39,14 +38,20 @@ class Follow(Gaps):
     # The nodes keep their default settings.
     run = Staged.run
 
-    def cases(self):
-        """Each has its planted change, its faults, and how the capture ends."""
+    def set_up(self):
         self.sql(*order_clients.SCHEMA, *order_clients.POSTGRES_SCHEMA,
                  "CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day)",
                  "CREATE TABLE loaded (LIKE days INCLUDING ALL)", "CREATE TABLE ballast (id int PRIMARY KEY)")
         self.recorders, self.planners, self.agents = (named(self.nodes, it) for it in ("recorder", "planner", "agent"))
         # The first gateway is the first to seal.
         self.both, self.test_gateways = (named(self.nodes, "gateway", it) for it in ("production", "test"))
+        self.both = [it for it in self.both if "replica" not in self.nodes[it]]
+        # The faults that make a gap.
+        self.ending = {self.kill_sealer}
+
+    def cases(self):
+        """Each has its planted change, its faults, and how the capture ends."""
+        self.set_up()
         cases = {
             "kills": ("setting", [self.kill_planners, self.empty_recorder, self.kill_agents, self.kill_follower,
                                   self.end_slot_sessions, self.change_schema], self.kill_stop),
@@ -62,39 +67,49 @@ class Follow(Gaps):
         for name, case in cases.items():
             yield name, functools.partial(self.stage, *case)
 
-    def stage(self, plant, faults, end):
+    def stage(self, plant, faults, end, starting=(), following=()):
         self.plant = plant
         self.change_server(plant == "setting")
         self.sql("TRUNCATE done, ballast")
         self.random.shuffle(faults)
-        faults.sort(key=lambda it: it == self.kill_sealer)
+        faults.sort(key=lambda it: it in self.ending)
         offset, self.follower = self.test_log.stat().st_size, None
         # A bypassing write to the planted trigger's table would make any run inconclusive.
         with self.load(direct=plant != "rows"), self.clients("control", [self.server_url], [ticks()]):
-            self.insist("capture", "start", self.case, "--segment", self.random.choice([0.5, 1, 2]),
+            self.insist("capture", "start", self.case, "--segment", self.random.choice([0.5, 1, 2]), *starting,
                         *["--for", f"{DEADLINE}s"] * (end == self.stop_by_itself))
+            self.await_start()
             self.window, self.spoilt_below = [clock.now()], next(order_clients.NUMBERS) + 200
-            self.follow("--follow", *self.prepare())
+            self.follow("--follow", *following, *self.prepare())
+            self.await_faults(starting)
             self.catch_up("the start")
             for fault in faults:
                 began = clock.now()
                 fault()
                 self.log.add("struck", case=self.case, fault=fault.__name__, began=began)
-                if fault != self.kill_sealer and end != self.stop_by_itself:
+                if fault not in self.ending and end != self.stop_by_itself:
                     self.catch_up(fault.__name__)
             self.window.append(clock.now())
             verdict = end()
         run = self.follower.result()
-        reads, rows = self.reads_by_database(offset), self.done("test") if verdict["code"] == 0 else []
-        self.log.add("followed", case=self.case, run=run, databases=reads, done=rows, plant=plant,
+        # In slices, no one database need have the last rows.
+        rows = self.done("test") if verdict["code"] == 0 and not following else []
+        self.log.add("followed", case=self.case, run=run, logged=self.since(offset), done=rows, plant=plant,
+                     sliced=bool(following),
                      runs=self.command("runs")[1], **self.findings(run, self.case))
         self.insist("up")
         name, salvaged = self.salvage() if verdict["code"] == 3 else (self.case, None)
-        self.log.add("recorded", case=self.case, state="gap" if self.kill_sealer in faults else "complete",
-                     window=self.window, verdict=verdict, salvaged=salvaged, bridged=True, stretch=False,
-                     done=self.done("production"))
+        self.log.add("recorded", case=self.case, state="gap" if self.ending & set(faults) else "complete",
+                     window=self.window, verdict=verdict, salvaged=salvaged, freed="--free-raw" in starting,
+                     bridged=not (salvaged and "--free-raw" in starting), stretch=False, done=self.done("production"))
         self.replay_plainly(name)
         self.observe("left nothing", sessions=self.sql("SELECT slot_name FROM pg_replication_slots", url=self.server_url))
+
+    def await_start(self):
+        """Until all that clients send belongs to the capture."""
+
+    def await_faults(self, options):
+        """Until the capture uses all that the faults are to meet."""
 
     def prepare(self):
         """The options of a replay that meets the planted change."""
@@ -123,14 +138,9 @@ class Follow(Gaps):
         self.log.add("caught up", case=self.case, after=after, caught=caught, seconds=clock.now() - began,
                      shown=None if caught else self.do("capture", "show", self.case))
 
-    def reads_by_database(self, offset):
-        """In the order of their first reads. Each restore makes a new database."""
-        found = {}
-        with open(self.test_log, "rb") as log:
-            log.seek(offset)
-            for database, read, value in re.findall(rb"(?m)^\d+ (\S+) LOG:  op (\d+) gave (\d+);", log.read()):
-                found.setdefault(database, []).append((int(read), int(value)))
-        return list(found.values())
+    def since(self, offset):
+        """That stretch of the test servers' log."""
+        return offset, self.test_log.stat().st_size
 
     def findings(self, run, name):
         if not run.get("report"):
@@ -144,8 +154,8 @@ class Follow(Gaps):
         plan = self.do("plan", name, "--workers", 3, patience=PATIENCE)
         options, offset = self.prepare(), self.test_log.stat().st_size
         run = self.do("replay", name, "--speed", "max", *options, patience=PATIENCE)
-        self.note(run, self.logged(offset), done=self.done("test"), changed=self.plant == "setting", plan=plan,
-                  **self.findings(run, name))
+        self.note(run, [], logged=self.since(offset), done=self.done("test"), changed=self.plant == "setting",
+                  plan=plan, **self.findings(run, name))
 
     def restart(self, *names):
         self.kill(*names)
@@ -178,9 +188,12 @@ class Follow(Gaps):
 
     def drain_gateways(self):
         for name in self.both:
-            self.faults.add("drain", node=name)
-            self.insist("drain", name)
-            self.insist("up")
+            self.drain(name)
+
+    def drain(self, name):
+        self.faults.add("drain", node=name)
+        self.insist("drain", name)
+        self.insist("up")
 
     def kill_test_gateways(self):
         """A follower starts over by itself, unless it has found a mismatch."""

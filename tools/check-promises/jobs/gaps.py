@@ -75,8 +75,7 @@ class Gaps(Harm, TestSide):
     def load(self, direct):
         """With `direct`, one more client passes no gateway."""
         log = record.Log(self.folder / "statements" / f"{self.case}-orders.jsonl")
-        clients = [order_clients.OrderClient(log, urls, self.random.random(), self.postgres, urls != self.gateways)
-                   for urls in [self.gateways] * 8 + [[self.server_url]] * direct]
+        clients = self.order_clients(log, direct)
         for client in clients:
             client.start()
         try:
@@ -86,6 +85,10 @@ class Gaps(Harm, TestSide):
                 client.stopping.set()
             for client in clients:
                 client.join()
+
+    def order_clients(self, log, direct):
+        return [order_clients.OrderClient(log, urls, self.random.random(), self.postgres, urls != self.gateways)
+                for urls in [self.gateways] * 8 + [[self.server_url]] * direct]
 
     def salvage(self):
         """A recorder first loses its disk, and the first try is killed: by time, or as its `info` reaches a recorder."""

@@ -59,6 +59,8 @@ logging.getLogger("psycopg").setLevel(logging.ERROR)  # It warns of each pipelin
 
 
 class OrderClient(threading.Thread):
+    on_replica = False
+
     def __init__(self, log, urls, seed, postgres, direct=False):
         super().__init__(daemon=True)
         self.log, self.urls, self.direct, self.random = log, urls, direct, random.Random(seed)
@@ -76,7 +78,8 @@ class OrderClient(threading.Thread):
 
     def transact(self):
         draw = self.random
-        self.entry = {"op": next(NUMBERS), "sent": clock.now(), "direct": self.direct, "reads": [], "outcome": "none"}
+        self.entry = {"op": next(NUMBERS), "sent": clock.now(), "direct": self.direct, "reads": [], "outcome": "none",
+                      "replica": self.on_replica}
         try:
             self.change_zone()
             if draw.random() < 0.4:
@@ -84,9 +87,7 @@ class OrderClient(threading.Thread):
                 return
             self.send("BEGIN ISOLATION LEVEL REPEATABLE READ" if draw.random() < 0.2 else "BEGIN")
             self.send(draw.choice(self.reads))
-            with self.connection.pipeline() if self.protocol == "pipeline" else contextlib.nullcontext():
-                self.send(draw.choice(self.writes))
-                self.send("INSERT INTO done VALUES (%(op)s)")
+            self.write()
             self.change_zone()
             time.sleep(draw.choice([0, 0, 0.002, 0.02]))
             self.send(draw.choice(self.reads))
@@ -101,6 +102,11 @@ class OrderClient(threading.Thread):
             self.send("ROLLBACK")
         finally:
             self.log.add("transaction", **self.entry)
+
+    def write(self):
+        with self.connection.pipeline() if self.protocol == "pipeline" else contextlib.nullcontext():
+            self.send(self.random.choice(self.writes))
+            self.send("INSERT INTO done VALUES (%(op)s)")
 
     def change_zone(self):
         """Now and then. An unruly client does it by SQL that names a Parse's statement, which makes a gap."""
@@ -121,3 +127,10 @@ class OrderClient(threading.Thread):
         cursor.execute(text, values if "%(" in text else None)
         if "%(read)s" in text or "%(absent)s" in text:
             self.entry["reads"].append([read, int(cursor.fetchone()[0]), "= NULL" in text])
+
+
+class Reader(OrderClient):
+    on_replica = True
+
+    def write(self):
+        pass

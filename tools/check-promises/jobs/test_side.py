@@ -26,8 +26,11 @@ class TestSide(Staged):
 
     def change_server(self, changed):
         """With `changed`, each `= NULL` gives another answer."""
-        self.sql(f"ALTER SYSTEM SET transform_null_equals = {changed}", "SELECT pg_reload_conf()",
-                 url=self.test_server())
+        for url in self.test_servers():
+            self.sql(f"ALTER SYSTEM SET transform_null_equals = {changed}", "SELECT pg_reload_conf()", url=url)
+
+    def test_servers(self):
+        return [self.test_server()]
 
     def disturbed(self, words, fault, reads):
         """A replay that meets `fault` part of the way through its `reads`, and what it logged."""
@@ -87,8 +90,8 @@ class TestSide(Staged):
     def crash_server(self, _):
         self.crash(self.test_server())
 
-    def crash(self, url):
-        (pid,), = self.sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'", url=url)
+    def crash(self, url, process="walwriter"):
+        (pid,), = self.sql(f"SELECT pid FROM pg_stat_activity WHERE backend_type = '{process}'", url=url)
         os.kill(pid, signal.SIGKILL)
 
     def kill_gateways(self, _):

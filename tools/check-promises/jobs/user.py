@@ -53,8 +53,9 @@ class User:
         self.postgres = self.server_url is not None
         os.environ["PGPASSFILE"] = str(cluster / "pgpass")
         gateways = [it for it in self.ask("status")["nodes"] if it["role"] == "gateway"]
-        self.urls = {side: [it["url"] for it in gateways if it["side"] == side]
-                     for side in ("production", "test")}
+        self.urls = {"production": [], "replica": [], "test": []}
+        for it in gateways:
+            self.urls["replica" if "replica" in self.nodes[it["name"]] else it["side"]].append(it["url"])
 
     def step(self, title, name, work):
         if not self.events("step", title=title, capture=name):

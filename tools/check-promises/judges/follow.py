@@ -2,7 +2,7 @@
 import copy
 import re
 
-from judges import captures, gaps, harm, replays
+from judges import captures, gaps, harm, replays, tries
 
 AS_DIRECT = "a followed capture fails no client, and holds none for over a second"
 CATCHES_UP = "a follower catches up within a minute of a fault"
@@ -12,24 +12,23 @@ PROMISES = [AS_DIRECT, CATCHES_UP, AS_PLAIN]
 CONFLICTS = {None, "40001", "40P01", "23503", "23505"}
 # These faults hold clients by themselves. Only a lost gateway may fail one.
 HOLDING = {"pause_gateways", "kill_sealer", "change_schema", "bypass_with_schema"}
-TRY = re.compile(r"(\d+) \S+ LOG:  (?:op (\d+) gave|.*: (?:(ROLLBACK TO)|SAVEPOINT) reprise_try)")
+# These hold or fail only a replica's clients.
+REPLICA_FAILING = {"kill_replica_gateway", "crash_replica"}
+REPLICA_HOLDING = REPLICA_FAILING | {"pause_replica_gateway"}
 
 
-def tried_reads(run):
-    """Those that the replay ran under a savepoint of its own, and rolled back. It then runs them again."""
-    tried, last = set(), {}
-    with open(run.folder / "test.log", errors="replace") as log:
-        for match in filter(None, map(TRY.match, log)):
-            process, read, undone = match.groups()
-            if undone:
-                tried.add(last.get(process))
-            last[process] = read and int(read)
-    return tried
-
-
-def without_tries(reads, tried):
-    last = {read: index for index, (read, _) in enumerate(reads) if read in tried}
-    return [it for index, it in enumerate(reads) if last.get(it[0], index) == index]
+def answers(replay, case, report):
+    """For each database, the value that each read gave there. All its other runs there must be tries."""
+    found = []
+    for runs in replay["databases"]:
+        found.append([])
+        for read, its in tries.by_read(runs).items():
+            # The planted setting changes another column of these.
+            value = None if case.calm["changed"] and read in case.null_tests else case.values.get(read)
+            report.check(replays.ONCE, "reads that were tried" if len(its) > 1 else "reads run once in a database",
+                         tries.is_one_search(its, value), lambda: (case.name, value, its))
+            found[-1].append((read, tries.answer(its)))
+    return found
 
 
 def check_clients(run, case, report):
@@ -44,8 +43,9 @@ def check_clients(run, case, report):
         return max([0] + [min(it["at"], other["at"]) - max(it["sent"], other["sent"]) for other in control])
 
     for it in case.transactions:
-        report.check(AS_DIRECT, "outcomes", it.get("error") in CONFLICTS or meets(it, {"kill_sealer"}), it)
-        if not meets(it, HOLDING):
+        failing, holding = (REPLICA_FAILING, REPLICA_HOLDING) if it["replica"] else ({"kill_sealer"}, HOLDING)
+        report.check(AS_DIRECT, "outcomes", it.get("error") in CONFLICTS or meets(it, failing), (case.name, it))
+        if not meets(it, holding):
             wait = it["at"] - it["sent"]
             report.check(AS_DIRECT, "waits", wait <= 1 or wait - excuse(it) <= 1, (case.name, wait, it))
 
@@ -55,7 +55,6 @@ def check_reads(case, followed, report):
     final = dict(case.calm["reads"])
     for reads in followed["databases"]:
         numbers = [read for read, _ in reads]
-        report.check(replays.ONCE, "restores with no read twice", len(set(numbers)) == len(numbers), case.name)
         gaps.check_each(report, replays.ORDERED, "followed values as in production", case,
                         [tuple(it) for it in reads if it[0] in case.values], case.values.items())
         if not case.missing:
@@ -76,13 +75,24 @@ def check_verdict(run, case, followed, report):
     if len(followed["databases"]) == 1:
         gaps.check_each(report, AS_PLAIN, "provisional mismatches in the report", case,
                         [int(it) for it in re.findall(r"provisional mismatch: request (\d+)", said)], plain["mismatches"])
+    if followed["sliced"]:
+        gaps.check_each(report, captures.EXACT, "reads replayed in slices", case, dict(plain["reads"]),
+                        [read for reads in followed["databases"] for read, _ in reads])
+        return
     as_followed = copy.copy(case)
     as_followed.calm = {"reads": (followed["databases"] or [[]])[-1], "done": followed["done"]}
     gaps.check_calm_replay(as_followed, report)
 
 
+def check_seam(run, case, report):
+    """A follower had caught up before the gap, so the segments up to there were published."""
+    caught = run.having("caught up", case=case.name)[-1]
+    report.check(gaps.NAMED, "salvages that end at the last seam",
+                 min(gaps.seconds(it["from"]) for it in case.missing) > caught["at"] - caught["seconds"] - 1,
+                 (caught, case.missing))
+
+
 def check(run, report):
-    tried = tried_reads(run)
     for it in run.having("caught up"):
         report.check(CATCHES_UP, "faults", it["caught"], it)
     for case in [gaps.Case(run, it) for it in run.having("recorded")]:
@@ -95,12 +105,14 @@ def check(run, report):
             report.check(replays.REPORTED, "plants that spoilt a row", min(followed["done"], default=0) < 0, case.name)
         for replay in followed, case.calm:
             replay["done"] = [abs(it) for it in replay["done"]]  # The plant in the rows negates some.
-        followed["databases"] = [without_tries(it, tried) for it in followed["databases"]]
-        case.calm["reads"] = without_tries(case.calm["reads"], tried)
+        followed["databases"] = answers(followed, case, report)
+        case.calm["reads"] = sum(answers(case.calm, case, report), [])
         gaps.check_calm_replay(case, report)
         if followed["plant"] != "rows":
             gaps.check_verdict(case, case.calm, report)
         check_reads(case, followed, report)
+        if case.missing and case.recorded["freed"]:
+            check_seam(run, case, report)
         if case.missing:
             report.check(captures.GAPS, "followers", followed["run"]["code"] == 3, followed["run"])
         else:

@@ -36,7 +36,7 @@ class Case:
 
 
 def committed(transactions):
-    return {it["op"] for it in transactions if it["outcome"] == "committed"}
+    return {it["op"] for it in transactions if it["outcome"] == "committed" and not it["replica"]}
 
 
 def check_each(report, promise, what, case, due, present):

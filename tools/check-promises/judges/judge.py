@@ -4,7 +4,7 @@ import functools
 import json
 
 import record
-from judges import captures, follow, gaps, graphs, history, isolation, modes, replays, scenes, sql, staged
+from judges import captures, follow, gaps, graphs, history, isolation, modes, replays, scenes, sql, staged, tries
 
 CODES = "exit codes are as documented"
 RECOVERS = "nodes stay up, and every job ends"
@@ -20,7 +20,7 @@ REPLAY_CODES = {"planted": {1, 4, -9}, "unordered": {4, -9}, "disturbed": {0, 3,
                 "cancelled": {4}, "after cancel": {0, 2, 3, 4}, "stopped early": {4}, "from its plan": {0, 3}}
 JUDGES = {"lists": [captures, graphs, replays, isolation], "scenes": [captures, graphs, replays, isolation, scenes],
           "modes": [captures, graphs, modes, isolation],
-          "sql": [captures, sql], "gaps": [staged, gaps], "follow": [staged, follow],
+          "sql": [captures, sql], "gaps": [staged, gaps], "follow": [staged, follow], "fleet": [staged, follow],
           **dict.fromkeys(["cases", "jumps", "memory", "locks", "outages", "states"], [staged])}
 
 
@@ -28,6 +28,8 @@ class Run:
     def __init__(self, folder):
         self.folder = folder
         self.events = record.entries(folder / "driver.jsonl")
+        for replay in (it for it in self.events if "logged" in it):
+            replay["databases"] = tries.read_log(folder / "test.log", *replay["logged"])
         self.faults = [it for path in folder.glob("faults-*.jsonl") for it in record.entries(path)]
         self.job, self.postgres = (self.having("began")[0][it] for it in ("job", "postgres"))
         self.sessions = history.read_sessions(folder)

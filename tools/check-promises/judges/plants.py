@@ -3,7 +3,7 @@ import json
 import multiprocessing
 import os
 
-from judges import captures, follow, gaps, graphs, harm, isolation, judge, modes, replays, scenes, sql, staged
+from judges import captures, follow, gaps, graphs, harm, isolation, judge, modes, replays, scenes, sql, staged, tries
 
 
 def middle(items):
@@ -266,7 +266,8 @@ def followed(run):
 
 
 def follow_to_another_value(run):
-    followed(run)["databases"][-1][0][1] += 1
+    runs = followed(run)["databases"][-1]
+    runs[-1] = runs[-1]._replace(value=runs[-1].value + 1)
 
 
 def lose_a_followed_commit(run):
@@ -274,16 +275,18 @@ def lose_a_followed_commit(run):
 
 
 def follow_twice(run):
-    reads = followed(run)["databases"][-1]
-    reads.append(reads[0])
+    runs = followed(run)["databases"][-1]
+    runs.append(next(it for it in runs if not it.undone))
 
 
 def follow_beyond_the_capture(run):
-    followed(run)["databases"][-1].append([1, 0])
+    followed(run)["databases"][-1].append(tries.Run(1, 0, "1", False))
 
 
 def skip_a_segment(run):
-    del followed(run)["databases"][-1][2000:2100]
+    databases = followed(run)["databases"]
+    skipped = {it.read for it in databases[-1][len(databases[-1]) // 2:][:100]}
+    databases[:] = [[it for it in runs if it.read not in skipped] for runs in databases]
 
 
 def follow_another_graph(run):
@@ -297,7 +300,7 @@ def renumber_mismatches(run):
 def add_a_transaction(run, **facts):
     """In the first case, long before its faults."""
     harm.statements(run, run.having("recorded")[0], "orders").append(
-        {"op": 0, "sent": 0, "at": 0, "reads": [], "outcome": "none", "direct": False} | facts)
+        {"op": 0, "sent": 0, "at": 0, "reads": [], "outcome": "none", "direct": False, "replica": False} | facts)
 
 
 def fail_a_client(run):
@@ -375,7 +378,7 @@ FOLLOW = {
     fail_a_client: follow.AS_DIRECT,
     hold_a_client: follow.AS_DIRECT,
 }
-PLANTS = {"follow": FOLLOW, "gaps": GAPS, "lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
+PLANTS = {"follow": FOLLOW, "fleet": FOLLOW, "gaps": GAPS, "lists": LISTS, "modes": MODES, "scenes": SCENES, "sql": SQL}
 
 # For each rule of the staged jobs, facts that must break it.
 WRONG_FACTS = {
