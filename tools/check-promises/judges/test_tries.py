@@ -1,4 +1,4 @@
-"""Made-up logs for the judge of tries. Run `python3 -m unittest judges.test_tries` in the tool's folder."""
+"""Made-up logs for the judge of tries. `tools/lint/python` runs them."""
 import unittest
 
 from judges import tries
