@@ -82,7 +82,6 @@ public final class WrittenTotals {
     }
     List<BigDecimal> numbers =
         values.stream().map(it -> new BigDecimal(Objects.requireNonNull(it))).toList();
-    var target = new BigDecimal(wanted);
     var sums = new BigDecimal[subsets.length];
     boolean any = false;
     for (int seen = 0; seen < subsets.length; seen++) {
@@ -91,7 +90,7 @@ public final class WrittenTotals {
           seen == 0
               ? numbers.getFirst()
               : sums[seen & (seen - 1)].add(numbers.get(commit + 1)).subtract(numbers.get(commit));
-      subsets[seen] &= sums[seen].equals(target);
+      subsets[seen] &= sums[seen].toPlainString().equals(wanted);
       any |= subsets[seen];
     }
     return any;
