@@ -28,6 +28,9 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Reads in one round trip](reads-in-one-round-trip.md)
 - [Clients' logins, and a start beside a migration](logins-and-locks.md)
 - [A recording that can be left running](recording-left-running.md)
+- [Passive reads](passive-reads.md)
+- [Reads on replicas](reads-on-replicas.md)
+- [The round trips of a start and a stop](round-trips-of-a-start-and-a-stop.md)
 
 ### Ordering on PostgreSQL
 
@@ -49,6 +52,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Ordering by segment](ordering-by-segment.md)
 - [Narrower than a table](narrower-than-a-table.md)
 - [Finding a place beforehand](places-without-tries.md)
+- [Checkpoints of the orderer](checkpoints-of-the-orderer.md)
 
 ### Captures and recorders
 
@@ -64,6 +68,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Where a gap begins and ends](bounds-of-a-gap.md)
 - [Statements that are too long to read](unread-statements.md)
 - [Sealing a recording](sealing.md)
+- [Fitting a long capture on a recorder](freeing-raw-streams.md)
 
 ### Planning
 
@@ -91,6 +96,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Restoring while a capture records](restoring-while-recording.md)
 - [Preparing PostgreSQL for a capture that still records](following-on-postgres.md)
 - [A PostgreSQL database that goes on to a later slice](going-on-between-slices.md)
+- [A slice's work, beside its server](slices-beside-the-server.md)
+- [Several servers follow a capture](following-in-slices.md)
 
 ### Replay on PostgreSQL
 
@@ -109,6 +116,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Replayed steps that cost far too much](costly-steps.md)
 - [What a replayed request costs](cost-of-a-replayed-request.md)
 - [A query that runs away](runaway-queries.md)
+- [Where lateness comes from](lateness.md)
 
 ### Replay on the store
 
@@ -147,6 +155,9 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A true limit in the report](a-true-limit.md)
 - [A verdict from the written rows](comparing-written-rows.md)
 - [Trials](trials.md)
+- [The way from the stop to the verdict](checking-overwritten-rows.md)
+- [Reach: where a difference counts](reach.md)
+- [Leaving a client out](excluding-clients.md)
 
 ### The store
 
@@ -168,6 +179,8 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [Mixed builds](mixed-builds.md)
 - [`check` and `roles`](check-and-roles.md)
 - [Switches that are off by default](switches.md)
+- [Gateways that stay in the path](gateways-in-the-path.md)
+- [Purging captures, and hiding values](purging-captures.md)
 
 ### Code and measurements
 
