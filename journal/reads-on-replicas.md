@@ -17,7 +17,7 @@ A replay has one server and one order of commits, and has to serve both. [The in
 
 ## How rare doubt is
 
-One run each, with a primary, two standbys, the gateways and the load on the same 4 cores. More cores and slower disks will give more inversions; that is not measured.
+One run each, with a primary, two standbys, the gateways and the load on one shared machine. The servers had 4 cores together. More cores and slower disks may give more inversions; that is not measured.
 
 | Load, flat out | Requests | Undecidable | Replicas' snapshots in doubt |
 |---|---|---|---|
@@ -31,6 +31,9 @@ Two earlier runs had 1.0 and 1.4% of their requests in doubt. They lacked the se
 
 Holding a lagging replica's past in the orderer would cost memory by the minute. So the replica's stream is dated by the primary's clock at its LSN, and the primary's blocks wait on the recorders, as for any slow stream.
 The bound of 10 minutes keeps a dead replica from holding a follower for ever.
+
+One run by hand paused two standbys together, one for 3 minutes and one for 11, in a capture of 208,401 requests. It had no mismatch, and all reads of the first were exact.
+Of the second's 20,000 or so, the last minute's 1,795 were in doubt, and 1,762 of those were undecidable.
 
 ## What was wrong at first
 
@@ -46,4 +49,7 @@ The bound of 10 minutes keeps a dead replica from holding a follower for ever.
 - An aggregate on the primary and one on a replica that saw an inversion both ways. No single order has both, and the replica's is in doubt.
 - Under REPEATABLE READ each query may fit another of the candidate snapshots. A change that only makes them disagree among those few would pass.
 - Reads from before a lagging replica has replayed the base are left out. The base would have to be older.
-- A lag of over 10 minutes, and separate machines, have no test.
+- In that run the live order was still 657 s behind, past the bound. With one paused standby and the bound set to 10 s, it stayed at 16 s.
+  The likely cause, from the code alone: the first standby's ticks jump by 3 minutes where it caught up, and `ReplicaMerge.advance` holds the primary's events in memory until the horizon has crossed that jump.
+  Once the horizon is past a tick, the next tick should do as the bound.
+- A lag of over 10 minutes has no automatic test, and nothing has run on separate machines.
