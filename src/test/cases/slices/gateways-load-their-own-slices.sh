@@ -17,5 +17,5 @@ loaded=0
 for url in $(r status --json | jq -r '.nodes[] | select(.role == "gateway" and .side == "test") | .metrics'); do
   loaded=$((loaded + $(metric "$url" reprise_loaded_commits)))
 done
-# The first ten and the large one come before the second slice's cut, and count for the first one's last digests.
-[ "$loaded" -ge 22 ] || fail "the gateways loaded $loaded commits"
+# 36 of the 71 commits come before the second slice's cut, the large one too. They also count for the first one's last digests.
+[ "$loaded" = 72 ] || fail "the gateways loaded $loaded commits"
