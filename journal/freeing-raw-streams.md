@@ -41,12 +41,14 @@ One capture of `orders`: 324,000 requests, 400 sessions, segments of 25 s. Figur
 | Raw streams | 69 | freed | |
 | Blocks | 50.4 | 47.7 | statements 11.3, result samples 10.7, arguments and directions 10.2, stamps 7.7, digests 4.3 |
 | Row changes and indexes | 9.0 | 9.0 | |
-| Plan's pages | 30.0 | | statements 11.7, steps 18.2 |
-| Plan's graph and commits | 12.1 | | statements' texts 5.9 |
+| Plan's pages | 30.0 | not measured | statements 11.7, steps 18.2 |
+| Plan's graph and commits | 12.1 | not measured | statements' texts 5.9 |
 | A run's checkpoints | 51 KB each, two a second | 4.5 KB | JSON that was not compressed |
 
 Nearly half of the requests have a text of their own, by a tracing comment, and three places stored it. Blocks and pages now sort their statements, which made a block's a quarter smaller with no new format.
 The graph drops those comments. Zstandard's level 6 would save 3.7 more in the blocks, for 2.3 µs a request in the orderer, and was not taken.
+
+The figures after are from compressing that capture's sections again. A later capture of 125,000 requests from 60 clients took 79 bytes a request with its plan, by `bench/postgres-ends`. More sessions make smaller pages, and cost more.
 
 ## Open
 

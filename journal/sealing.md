@@ -75,6 +75,6 @@ Nineteen cases of faults, salvage and clones also passed with segments of 0.2 s.
 
 ## Open
 
-- Raw streams are freed only at the stop, and a new orderer begins at the first manifest. Both need checkpoints.
+- Raw streams were freed only at the stop, and a new orderer began at the first manifest. [That has changed](freeing-raw-streams.md).
 - A capture whose WAL cannot be read, as on most managed servers, has no segments.
 - The guards for a planner's heap and for the recorders' room have no test.

@@ -263,6 +263,11 @@ final class Start {
         gateways.reset(folder);
       }
       reader.thaw();
+      if (failed == PAUSES - 1 && !early) {
+        // A young transaction never ends in a pause if it waits for its client's other session.
+        gateways.survey(survey);
+        recordEarly();
+      }
       loop.call(() -> Futures.sleep(loop.env(), BETWEEN_PAUSES));
       gateways.survey(survey);
     }
