@@ -18,7 +18,8 @@ On separate machines `orders` kept 57%, its server sent 2,000 bytes a request ag
 | `SELECT … FOR UPDATE` counted as a write, and had about ten probes where its table has a trigger. | It has none for sequences. |
 | JDBC changes to binary results after five runs. The new digest looked like a changed row, which makes a read hot. | The formats are part of the key. |
 
-With the first three changes, that load took 1.03 round trips a statement, against 0.94 directly. `BEGIN` was most of the difference. The count was not repeated after the last three.
+With the first three changes, `orders` took 1.03 round trips a statement, against 0.94 directly. `BEGIN` was most of the difference. Its server sent 1,140 bytes a statement, against 139.
+With all six, `shop` took 1.00 against 1.01, at 12 ms. A wide read still takes two. Each is one run, and `orders` was not counted again.
 
 **A probe's reply is still 8 bytes for each running transaction.** PostgreSQL has no function for the difference of two snapshots. One in SQL would work on each ID, which costs the server more than sending it. That was reasoned, and not timed.
 So the bytes fall only with the number of probes.
@@ -44,7 +45,7 @@ An earlier trial had 54 false mismatches in 206,000 requests, since a read was t
 | Put the second of two uncertain reads in doubt | Reads in a row often meet the same commit, as an order and its lines do. That would make ordinary loads inconclusive. |
 | Let transactions overlap | It changes spans, crossings and resuming. |
 | One probe behind each read, which is the next one's lower bound | No overlap, and half of the gain. |
-| **The later read's early tries become steps of the earlier transaction** | The replay keeps its searches by number, and a cut is kept out of that span. It is needed only where both reads are uncertain. |
+| **The later read's early tries become steps of the earlier transaction** | The replay keeps its searches by number, and a cut is kept out of that span. It is needed only where both reads are uncertain. A mutant that forgets those tries gives false mismatches in `PassiveReadsIT`. |
 
 Anything else that a session does ends its reads there. A probed statement does that exactly. An unprobed one, such as `COMMIT`, leaves a read in doubt if a commit follows that it could have seen.
 Holding that `COMMIT` back would be exact, but a migration that waited for its locks would then be ordered ahead of it.
