@@ -611,3 +611,30 @@ but that replay is `consistent`, and names the table as not compared. With a tri
 
 Live and later plans are compared by their edges, since no command that was used prints the live one's digest.
 Not covered: the store's follower, long transactions, `--speed`, a gateway that is added, a lost slot, the loss of the test server, power loss, cut links, full disks and jumps of the clock.
+
+## Replicas, freed streams and slices
+
+The judge of `follow` forgave too much: one undone try excused every repeat of that read, in any database. It now keeps each server process's savepoints, and marks the runs that were undone.
+A read's runs must come from one process, only the last may stay, and at most one may follow a match. Made-up logs show that it fails eleven wrong ones.
+
+A model that wrote none of the product added the job `fleet`. It ran on four cores that other tests overloaded, with PostgreSQL 15, forced passive reads and no optimising compiler.
+
+| Promise | How it is judged |
+|---|---|
+| An orderer that goes on from a checkpoint gives the same order. | Planners are killed. The follower's graph and mismatches must be a later plan's and replay's. No order is made a second time to compare with. |
+| Freeing loses nothing, and a salvage ends at the last seam. | Faults begin once blocks are freed. A salvage must hold all up to its `missing`, which must begin after what the follower had replayed. |
+| Passive reads and a replica's reads run on the rows that they saw. | Each value in the test servers' log must be the one that its client got. |
+| Slices have the verdict of a whole replay. | The same counts and mismatches, each read in some database, and none twice in one. |
+
+| Case | Commit | Faults | Requests | Result |
+|---|---|---|---|---|
+| `slices` | 05f8db92 | Planners, agents, a test gateway and the follower are killed. The gateways and the stop are paused, and the replica crashes. | 127,849 | `consistent` in 31 slices, as whole |
+| `freed-gap` | 766105a2 | Two recorders, the planners, the sealing gateway and the first salvage are killed. A recorder loses its disk. | 58,619 salvaged | `refused`. The salvage ends 1 s before the gap, and is `consistent`. |
+| `freed-slices` | 766105a2 | The gateways are drained, a test gateway is paused and killed, and the follower is paused, and dead at the stop. | 85,596 | The same 4,946 mismatches of a planted setting |
+
+Each ran once, and no value, commit or verdict was wrong. Two bounds on time were broken, and nothing shows whether the overload alone did that.
+Four transactions took 1.0 to 1.3 s, and one follower had not caught up a minute after its start. The case `freed` was broken off before its first fault, since its follower could not keep up beside a second cluster.
+
+The judge made one mistake. It held nine reads with the planted change to their last try, but no try of those can match, so the replay runs each place. Production's value must now be among them. Nobody else has read that correction.
+
+Not covered: a passive read with a write behind it in one round trip, a `Bind` that is flushed, the last scan by a planner, a promoted replica, and freeing that a full disk sets off.

@@ -23,11 +23,10 @@ def answers(replay, case, report):
     for runs in replay["databases"]:
         found.append([])
         for read, its in tries.by_read(runs).items():
-            # The planted setting changes another column of these.
-            value = None if case.calm["changed"] and read in case.null_tests else case.values.get(read)
+            expected = case.values.get(read), case.calm["changed"] and read in case.null_tests
             report.check(replays.ONCE, "reads that were tried" if len(its) > 1 else "reads run once in a database",
-                         tries.is_one_search(its, value), lambda: (case.name, value, its))
-            found[-1].append((read, tries.answer(its)))
+                         tries.is_one_search(its, *expected), lambda: (case.name, expected, its))
+            found[-1].append((read, tries.answer(its, *expected)))
     return found
 
 

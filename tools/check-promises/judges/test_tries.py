@@ -24,9 +24,9 @@ def log(*parts, by="10 first"):
     return [f"{by} LOG:  {line}" for part in parts for line in part]
 
 
-def passes(lines):
+def passes(lines, changed=False):
     searches = [it for runs in tries.runs_by_database(lines) for it in tries.by_read(runs).values()]
-    return searches and all(tries.is_one_search(it, 1) and tries.answer(it) == 1 for it in searches)
+    return searches and all(tries.is_one_search(it, 1, changed) and tries.answer(it, 1, changed) == 1 for it in searches)
 
 
 GOOD = {
@@ -55,3 +55,8 @@ class TriesTest(unittest.TestCase):
         for name, lines in (GOOD | BAD).items():
             with self.subTest(name):
                 self.assertEqual(bool(passes(lines)), name in GOOD)
+
+    def test_a_changed_read_needs_the_right_value_at_some_place(self):
+        self.assertTrue(passes(log(undone(RIGHT), undone(WRONG), stayed(WRONG)), changed=True))
+        self.assertFalse(passes(log(undone(WRONG), stayed(WRONG)), changed=True))
+        self.assertFalse(passes(log(stayed(RIGHT), stayed(WRONG)), changed=True))

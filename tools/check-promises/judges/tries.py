@@ -47,14 +47,14 @@ def by_read(runs):
     return found
 
 
-def is_one_search(runs, value):
+def is_one_search(runs, value, changed):
     """Whether a read's runs are tries by one process, of which only the last may stay, or follow a match.
 
-    `value` is production's, or None if no run can match.
+    `value` is production's. With `changed`, a plant alters another column, so no run matches and each place is tried.
     """
     return (all(it.undone and it.process == runs[-1].process for it in runs[:-1])
-            and all(it.value != value for it in runs[:-2]))
+            and (changed or all(it.value != value for it in runs[:-2])))
 
 
-def answer(runs):
-    return runs[-1].value
+def answer(runs, value, changed):
+    return value if changed and any(it.value == value for it in runs) else runs[-1].value
