@@ -88,7 +88,11 @@ record EndedRun(
         counts.reads(),
         counts.readsCompared(),
         closing == null ? 0 : closing.placedReads(),
-        Reach.percent(caveats, result.captured(), counts),
+        Reach.percent(
+            caveats,
+            closing == null ? List.of() : closing.uncertainties(),
+            result.captured(),
+            counts),
         closing != null && closing.endsEarly() && result.finalState() == RunResult.FinalState.EQUAL
             ? RunResult.FinalState.UNKNOWN
             : result.finalState(),
