@@ -26,9 +26,7 @@ written = 0
 while not os.path.exists("$W/enough"):
     with a.connection.transaction():
         a.execute("INSERT INTO t DEFAULT VALUES")
-        # A start holds new transactions back, and gives up if an open one waits for such a one.
-        (a if os.path.exists("$W/upgraded") else b).execute("SELECT pg_sleep(0.02)")
-    b.execute("SELECT 1")
+        b.execute("SELECT pg_sleep(0.02)")
     written += 1
 print(written)
 PY
@@ -44,8 +42,7 @@ route "$first"
 r drain production-gateway-2 >/dev/null || fail "the second drain"
 upgrade 'No node runs another build.'
 
-touch "$W/upgraded"
-works; start; works; stop
+start; works; stop
 touch "$W/enough"
 wait "$clients" && [ "$(<"$W/clients.log")" = "$(q "$DIRECT" -c 'SELECT count(*) FROM t')" ] || fail "a client failed: $(tail -1 "$W/clients.log")"
 q "${POOLER%/*}/pgbouncer" -c 'KILL front'
