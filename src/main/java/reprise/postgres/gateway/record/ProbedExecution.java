@@ -82,6 +82,9 @@ public final class ProbedExecution {
   /** Whether it shares its round trip with others of a {@link PipelinedStatements}. */
   private boolean batched;
 
+  /** Whether one of those comes behind it. */
+  private boolean followed;
+
   ProbedExecution(SessionRecorder recorder, ParsedStatement prepared) {
     this.recorder = recorder;
     this.prepared = prepared;
@@ -319,6 +322,7 @@ public final class ProbedExecution {
     if (recorder.running != null) {
       batched = true;
       recorder.running.batched = true;
+      recorder.running.followed = true;
       writeAhead = verb() == Verb.QUERY ? recorder.running.lastWrite() : null;
     }
     recorder.binding = null;
@@ -894,7 +898,8 @@ public final class ProbedExecution {
     if (batched && !exchange.is(Exchange.Flag.BOUND_EARLY) && !exchange.is(Exchange.Flag.PASSIVE)) {
       exchange.start = batchedStart();
     }
-    if (batched && verb() == Verb.BEGIN && exchange.end == 0 && !outcome.failed()) {
+    boolean unprobed = (batched && verb() == Verb.BEGIN) || (followed && passive != null);
+    if (unprobed && exchange.end == 0 && !outcome.failed()) {
       // Its reply has waited for the statements behind it.
       exchange.end = exchange.start;
     }
