@@ -1,7 +1,5 @@
-# Class: FALSE-ALARM
+# Sessions read hot rows passively, and some send a slow write right behind such a read, whose reply then waits for it.
 # Right: a write that follows a passive read in one round trip gives no other read a false mismatch.
-# Saw on f4f1724b: 29 of 19,735, each with an older row than production's. The write's start is the read's reply, which is later than its own probe.
-# Without REPRISE_ALWAYS_PASSIVE, in 20 s: 181 of 60,000.
 . "$CASES_LIB"
 export REPRISE_ALWAYS_PASSIVE=1
 servers '-c wal_level=logical -c max_slot_wal_keep_size=1GB'
