@@ -631,10 +631,15 @@ A model that wrote none of the product added the job `fleet`. It ran on four cor
 | `slices` | 05f8db92 | Planners, agents, a test gateway and the follower are killed. The gateways and the stop are paused, and the replica crashes. | 127,849 | `consistent` in 31 slices, as whole |
 | `freed-gap` | 766105a2 | Two recorders, the planners, the sealing gateway and the first salvage are killed. A recorder loses its disk. | 58,619 salvaged | `refused`. The salvage ends 1 s before the gap, and is `consistent`. |
 | `freed-slices` | 766105a2 | The gateways are drained, a test gateway is paused and killed, and the follower is paused, and dead at the stop. | 85,596 | The same 4,946 mismatches of a planted setting |
+| `replica-gap` | 766105a2 | The replica lags, and its gateway is drained and killed. The stop has no planner, and the salvage is killed. | 42,163 salvaged | `refused`, and the salvage `consistent` |
 
 Each ran once, and no value, commit or verdict was wrong. Two bounds on time were broken, and nothing shows whether the overload alone did that.
 Four transactions took 1.0 to 1.3 s, and one follower had not caught up a minute after its start. The case `freed` was broken off before its first fault, since its follower could not keep up beside a second cluster.
 
-The judge made one mistake. It held nine reads with the planted change to their last try, but no try of those can match, so the replay runs each place. Production's value must now be among them. Nobody else has read that correction.
+The check made two mistakes. Its judge held nine reads with the planted change to their last try, but no try of those can match, so the replay runs each place. Production's value must now be among them.
+And it read the last rows through any test gateway, so in two cases from a slice's database. In `replica-gap` those lacked 1,193 commits. The replay's own database, read by hand, had them all.
+It now asks the first test database, and has not run since. Nobody else has read these corrections.
+
+`check plant` caught nine of ten plants in the record of `slices`. It missed the lost commit, since a sliced follower's last rows are not read.
 
 Not covered: a passive read with a write behind it in one round trip, a `Bind` that is flushed, the last scan by a planner, a promoted replica, and freeing that a full disk sets off.

@@ -22,6 +22,8 @@ class Fleet(Follow):
         """Each is as in `follow`, and then has the options of the start and of the follower."""
         self.set_up()
         (self.replica_gateway, self.replica), = ((name, it["replica"]) for name, it in self.nodes.items() if "replica" in it)
+        # A whole replay uses the first test database, and its rows are read there.
+        self.urls["test"] = self.urls["test"][:1]
         self.ending |= {self.kill_replica_gateway}
         cases = {
             "freed": ("setting", [self.kill_planners, self.empty_recorder, self.kill_follower, self.lag_replica,
