@@ -50,6 +50,10 @@ An earlier trial had 54 false mismatches in 206,000 requests, since a read was t
 Anything else that a session does ends its reads there. A probed statement does that exactly. An unprobed one, such as `COMMIT`, leaves a read in doubt if a commit follows that it could have seen.
 Holding that `COMMIT` back would be exact, but a migration that waited for its locks would then be ordered ahead of it.
 
+**A mistake, found by an independent model-run test.** A statement in a pipeline begins no earlier than the one before it has ended. But an unprobed read's end was the time of its reply, which waits for the whole pipeline.
+So a write behind it was dated later than its own snapshot, and other sessions' reads ended ahead of commits that they had seen: 181 false mismatches in 60,000 requests.
+Such a read now ends at its start, for that purpose. The test is `ordering/write-behind-a-passive-read-is-a-false-mismatch`.
+
 ## Which reads
 
 A guess from the words cannot see `now()` in a view, or a policy. So the gateway loads the capture's catalog, and runs the ordering's own analysis on one thread beside its loops. A query took 4 to 100 ms there, with the quick compiler.

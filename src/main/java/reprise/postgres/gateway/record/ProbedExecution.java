@@ -93,6 +93,9 @@ public final class ProbedExecution {
     shape = recorder.recording.shapes.of(prepared);
     rules = new ProbeRules(shape, sessionLog, recorder.reported);
     batched = recorder.running != null;
+    if (recorder.running != null) {
+      recorder.running.followed = true;
+    }
     transcript = new Transcript(prepared, shape);
     limit = new TimeLimit(recorder, () -> isUnderWay() || (pin != null && recorder.binding == pin));
     exchange = sessionLog.newExchange(Exchange.Type.STATEMENT);
