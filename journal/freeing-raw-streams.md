@@ -54,3 +54,8 @@ The figures after are from compressing that capture's sections again. A later ca
 
 - Withdrawn blocks stay until the capture is deleted. They lie in its own folder, and the next generation may share them.
 - Once blocks are freed, a salvage bridges no gap. What came after it stays on the recorders, unused.
+
+## A plan that the last release had begun
+
+Sorting a page's statements changed its bytes, and the folder of a live plan did not name its layout. So this build could not plan a capture that 531c9353 had planned while it recorded: the recorders refused other bytes under the same keys.
+`StoredPostgresCaptureIT` found it. The folder now names the layout, as other builds' do.

@@ -45,18 +45,19 @@ public final class GrowingPlan {
   private final SegmentedBuild build;
   private @Nullable Manifest complete;
 
-  private GrowingPlan(Env env, Cluster cluster, Vault vault, String capture, int generation) {
+  private GrowingPlan(
+      Env env, Cluster cluster, Vault vault, String capture, int generation, String folder) {
     captures = new Captures(env, vault);
     segments = new Segments(env, vault, capture);
     chunks = new SegmentChunks(segments, generation);
-    String folder = new PlanFolders(vault, capture).live(generation);
+    chunks.earlierLayout = !folder.equals(new PlanFolders(vault, capture).live(generation));
     build = new SegmentedBuild(env, cluster, vault, capture, folder, chunks, 0);
   }
 
   /** Takes up a plan that {@link #awaitFirst} gave. It has no chunks until it has advanced. */
   public static GrowingPlan of(Env env, Cluster cluster, Vault vault, Plan growing) {
     int generation = new PlanFolders(vault, growing.capture()).generationOf(growing);
-    return new GrowingPlan(env, cluster, vault, growing.capture(), generation);
+    return new GrowingPlan(env, cluster, vault, growing.capture(), generation, growing.folder());
   }
 
   /** Waits for the first chunks of a recording capture's plan. Empty if it stops before that. */
@@ -69,7 +70,8 @@ public final class GrowingPlan {
                 .generation()
                 .thenCompose(
                     generation -> {
-                      var plan = new GrowingPlan(env, cluster, vault, capture.folder(), generation);
+                      String folder = new PlanFolders(vault, capture.folder()).live(generation);
+var plan = new GrowingPlan(env, cluster, vault, capture.folder(), generation, folder);
                       return plan.advance()
                           .thenApply(_ -> plan.build.planned() > 0 && first.add(plan.soFar()));
                     });

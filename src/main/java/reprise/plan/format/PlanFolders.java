@@ -36,8 +36,11 @@ public final class PlanFolders {
   /** Comes after the options in a repair's name, which so sorts after the plan that it replaces. */
   private static final String REPAIR = "r";
 
-  /** With a generation, names the build that goes on during the recording. It sorts first. */
-  private static final String LIVE = "0".repeat(SERIAL_DIGITS) + "-live-";
+  /**
+   * With a layout and a generation, names the build that goes on during the recording. It sorts
+   * first. Version 5 named no layout.
+   */
+  private static final String LIVE = "0".repeat(SERIAL_DIGITS) + "-live";
 
   private static final Codec<Plan> CODEC = Codec.json(Plan.class);
 
@@ -85,11 +88,11 @@ public final class PlanFolders {
    * at any time, so it is deleted only with its generation.
    */
   public String live(int generation) {
-    return prefix + LIVE + generation;
+    return prefix + LIVE + PlanIndex.layout(true, false) + "-" + generation;
   }
 
   public int generationOf(Plan growing) {
-    return Integer.parseInt(growing.folder().substring(prefix.length() + LIVE.length()));
+    return Integer.parseInt(growing.folder().substring(growing.folder().lastIndexOf('-') + 1));
   }
 
   public boolean isLive(String folder) {
@@ -149,7 +152,7 @@ public final class PlanFolders {
    */
   public CompletableFuture<Chosen> choose(
       Plan.Granularity objects, int chunks, boolean earlierLayout, RandomGenerator random) {
-    String options = options(objects, chunks) + "layout" + PlanIndex.layout(earlierLayout) + "-";
+    String options = options(objects, chunks) + "layout" + PlanIndex.layout(chunks == 0, earlierLayout) + "-";
     return builds()
         .thenCompose(
             folders -> {

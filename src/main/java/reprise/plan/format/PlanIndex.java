@@ -20,6 +20,9 @@ public final class PlanIndex {
   /** The version that last changed the pages. */
   private static final int LAYOUT = 3;
 
+  /** The same for a plan by segment. */
+  private static final int SEGMENT_LAYOUT = 6;
+
   /** The last version whose pages have no limit on their steps' bytes. */
   private static final int EARLIER_LAYOUT = 2;
 
@@ -46,8 +49,8 @@ public final class PlanIndex {
         .toArray();
   }
 
-  static int layout(boolean earlierLayout) {
-    return earlierLayout ? EARLIER_LAYOUT : LAYOUT;
+  static int layout(boolean bySegment, boolean earlierLayout) {
+    return earlierLayout ? EARLIER_LAYOUT : bySegment ? SEGMENT_LAYOUT : LAYOUT;
   }
 
   public static PlanIndex decode(byte[] blob) {
