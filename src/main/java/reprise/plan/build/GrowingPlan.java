@@ -71,7 +71,9 @@ public final class GrowingPlan {
                 .thenCompose(
                     generation -> {
                       String folder = new PlanFolders(vault, capture.folder()).live(generation);
-var plan = new GrowingPlan(env, cluster, vault, capture.folder(), generation, folder);
+                      var plan =
+                          new GrowingPlan(
+                              env, cluster, vault, capture.folder(), generation, folder);
                       return plan.advance()
                           .thenApply(_ -> plan.build.planned() > 0 && first.add(plan.soFar()));
                     });

@@ -152,7 +152,8 @@ public final class PlanFolders {
    */
   public CompletableFuture<Chosen> choose(
       Plan.Granularity objects, int chunks, boolean earlierLayout, RandomGenerator random) {
-    String options = options(objects, chunks) + "layout" + PlanIndex.layout(chunks == 0, earlierLayout) + "-";
+    String options =
+        options(objects, chunks) + "layout" + PlanIndex.layout(chunks == 0, earlierLayout) + "-";
     return builds()
         .thenCompose(
             folders -> {
