@@ -103,3 +103,17 @@ So those runs show no gain in the rate of `orders`, and two of them a loss.
 
 A pile-up took 15 s to end probing, because [6,000 sessions on cold gateways](lean-recording.md#pile-ups) queue for 6 s and recover. That excuse now holds only for a gateway's first 30 s.
 After them, probes that list IDs for over two cores end within 2 s. Only a unit test shows that.
+
+## A Bind without its Execute
+
+An older false mismatch had the same root: a time that was no bound of the moment that it stood for. Outside a block, no probe may run ahead of a Bind whose Execute comes later, since that would begin a pipeline.
+Such a query was placed by the time of its Bind. But a commit is dated when it is sent, so one that showed only after the Bind was ordered ahead of it. 531c9353 had 19 false mismatches in 46,093 requests.
+
+| Option | Outcome |
+|---|---|
+| A doubt beside each commit that may not have shown yet | Cursor libraries bind like this, so ordinary loads would be inconclusive. Not built. |
+| Borrow another session's snapshot | There may be none since the session's last statement. Not built. |
+| **Bind the probe ahead of it, and run it with the client's Execute** | A Bind takes the snapshot, and begins no pipeline. The query then lies between two snapshots, and gets its tries. |
+
+That probe reads the clock only as it runs. So its snapshot is dated at most 50 ms behind the Bind's answer, which assumes that the gateway's clock lags by less.
+The test is `ordering/flushed-bind-is-a-false-mismatch`.

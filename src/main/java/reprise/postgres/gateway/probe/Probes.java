@@ -58,6 +58,7 @@ public final class Probes {
   public static final String PORTAL = "reprise_probe";
   static final String ANSWER = "reprise_answer";
   static final String MARK = "reprise_mark";
+  private static final String AHEAD = "reprise_ahead";
   private static final Frame EXECUTE = OutgoingMessage.frameOf(new Frontend.Execute(PORTAL, 0));
   private static final Frame EXECUTE_ONE = OutgoingMessage.frameOf(new Frontend.Execute(PORTAL, 1));
   private static final Frame CLOSE = OutgoingMessage.frameOf(new Frontend.Close(true, PORTAL));
@@ -246,6 +247,25 @@ public final class Probes {
       clockAhead = clock - answered;
     }
     return clockAhead;
+  }
+
+  /** Has a portal take a snapshot now, with no Execute, which would begin a pipeline. */
+  public void bindSnapshot(Consumer<Frame> failed, Runnable taken) {
+    Pipe.Listener listener = listener(failed, _ -> {});
+    ProbeStatement probe = SnapshotProbe.of(0);
+    prepare(probe, listener);
+    pipe.send(new Frontend.Close(true, AHEAD), listener);
+    pipe.send(
+        new Frontend.Bind(AHEAD, probe.name(), List.of(), List.of(), BINARY),
+        Pipe.muted(replies(failed, _ -> {}).andThen(_ -> taken.run())));
+  }
+
+  /** Runs that portal. Only the snapshot's clock is from now. */
+  public void boundSnapshot(Consumer<Frame> failed, Consumer<Snapshot> found) {
+    Pipe.Listener listener =
+        listener(failed, row -> found.accept(read(0, 0, 0, row.iterator()).snapshot()));
+    pipe.send(new Frontend.Execute(AHEAD, 0), listener);
+    pipe.send(new Frontend.Close(true, AHEAD), listener);
   }
 
   /** Leaves a probe for the present transaction's commit to run. */

@@ -218,6 +218,10 @@ public final class ProbedExecution {
     if (boundUnprobed) {
       if (rules.isProbed() && !rules.mustComeFirst() && bindTakesASnapshot()) {
         sessionLog.transaction.parsing(exchange.start);
+        if (shape.readsAtBind() && !isOnAReplica() && sessionLog.transaction.boundProbe == null) {
+          sessionLog.transaction.boundProbe =
+              new BoundProbe(recorder, exchange.start, failed(piece));
+        }
       }
       pipe.send(piece.frame(), relay(piece, _ -> {}));
       return;
@@ -637,12 +641,27 @@ public final class ProbedExecution {
     return shape.mayBeAnalysed() || !exchange.arguments.isEmpty();
   }
 
-  /** Behind an unprobed Bind, only a write is sure to take its snapshot later than this probe. */
+  /**
+   * Behind an unprobed Bind, only a write is sure to take its snapshot later than this probe. A
+   * query has a {@link BoundProbe}.
+   */
   private void probeAheadOfExecute(OutgoingMessage piece) {
     if (!bindTakesASnapshot() || (boundUnprobed && tokens().isAny(0, Verb.CHANGES))) {
       probeBefore(piece);
     } else if (boundUnprobed && !rules.mustComeFirst()) {
-      probe(piece, _ -> {});
+      BoundProbe ahead = sessionLog.transaction.boundProbe;
+      if (ahead == null || !ahead.isAheadOfFirstStatement()) {
+        probe(piece, _ -> {});
+        return;
+      }
+      ahead.run(failed(piece));
+      probe(
+          piece,
+          reading -> {
+            if (reading.readCommitted()) {
+              ahead.begin(exchange);
+            }
+          });
     }
   }
 

@@ -22,6 +22,9 @@ final class ProbedTransaction {
   /** The portals of statements from PREPARE, which are not recorded. */
   final Set<String> otherPortals = new HashSet<>(0);
 
+  /** From ahead of its first Bind that no probe could precede. */
+  @Nullable BoundProbe boundProbe;
+
   private Probes.@Nullable Reading latest;
   private @Nullable Snapshot unrecorded;
   private long unrecordedStart;
