@@ -12,3 +12,4 @@
 **Not taken.** Letting the first bytes win would mix one build's index with another's order. Keys for each pass would need a new format, and a further read in every reader.
 
 **Test.** `capture/stop-that-another-build-began`.
+Its set-up kills the earlier release between two of its writes, by running it in steps of 10 ms. On a busy machine one step once passed both. The set-up now begins again with a new capture when that happens, and the checks are the same.

@@ -7,22 +7,34 @@ switch_to() { r down --allow-gap >/dev/null 2>&1; up_with "$1"; }
 servers
 setup -c 'CREATE TABLE t (id int PRIMARY KEY)'
 cluster
-start
-repeat 10 'INSERT INTO t VALUES (@)' | q "$GW"
-has_stored() { grep -rqa --include='*durable*' "$1" "$(dirname "$recorder")"/recorder-?; }
 recorder=$(node recorder-1 dir)
-"$REPRISE" capture stop c >"$W/first-stop.log" 2>&1 &
-stopping=$!
+has_stored() { grep -rqa --include='*durable*' "$1" "$(dirname "$recorder")"/recorder-?; }
+is_deleted() { ! has_stored postgres/; }
 before_finish() { jobs -pr | xargs -r kill -9; }
-signal() { [ -n "$(jobs -pr)" ] && kill "-$1" $stopping || fail "set-up: the stop has ended"; }
-await has_stored postgres/answers
-# It runs in short steps, so that it cannot get far past that moment.
-until signal STOP && has_stored postgres/needs; do
-  signal CONT
-  sleep 0.01
+signal() { [ -n "$(jobs -pr)" ] && kill "-$1" "$stopping"; }
+# The stop runs in short steps, so that it seldom gets far past that moment.
+kill_once_ordered() {
+  start
+  repeat 10 'INSERT INTO t VALUES (@)' | q "$GW"
+  "$REPRISE" capture stop c >"$W/first-stop.log" 2>&1 &
+  stopping=$!
+  await has_stored postgres/answers
+  while signal STOP && ! has_stored postgres/needs; do
+    signal CONT
+    sleep 0.01
+  done
+  signal KILL
+  await has_ended "$stopping"
+  has_stored postgres/needs && ! has_stored postgres/closing
+}
+tries=1
+until kill_once_ordered; do
+  [ $((++tries)) -le 6 ] || fail "set-up: the stop had finished each time"
+  stop
+  r capture delete c >/dev/null || fail "set-up: the capture stays"
+  await is_deleted
+  setup -c 'TRUNCATE t'
 done
-crash $stopping
-! has_stored postgres/closing || fail "set-up: the stop had finished"
 
 crash $(r status --json | jq .nodes[].pid)
 up_with "$new"
