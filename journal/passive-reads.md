@@ -117,3 +117,17 @@ Such a query was placed by the time of its Bind. But a commit is dated when it i
 
 That probe reads the clock only as it runs. So its snapshot is dated at most 50 ms behind the Bind's answer, which assumes that the gateway's clock lags by less.
 The test is `ordering/flushed-bind-is-a-false-mismatch`.
+
+## In turn, on an idle machine
+
+`bench/postgres-job LOAD --server-cores 3 --warm-up 15 --direct 8 --seconds 15`, with four loads side by side on 8 cores each. Figures are medians of three runs, with their ranges. The new build's lows all come from one run whose host took cores away.
+
+| Load | Recorded a second, 531c9353 | efce76df | Share of direct, % |
+|---|---|---|---|
+| `select-only` | 26,215 (25,186 to 26,815) | 34,618 (23,734 to 37,026) | 50, then 75 |
+| `orders` | 12,535 (11,541 to 13,507) | 13,530 (13,479 to 14,213) | 62, then 73. Its direct rate was 8% lower, which flatters that. |
+| `advisory` | 3,367 (3,187 to 3,416) | 3,675 (3,019 to 3,854) | 59, then 68 |
+| `pipeline` | 699 (644 to 701) | 693 (611 to 747) | 39, then 39 |
+
+All the ranges overlap. [Single runs](lateness.md#on-a-quiet-machine) had suggested that `advisory` and `pipeline` had got slower, which these do not show.
+Two figures are worse. The stop of `pipeline` took 11.5 s (11.4 to 13.5) against 9.0 (8.1 to 9.6), and `orders` had 137 placed reads against 7. The 18 replays were `consistent`. `orders` was not replayed.
