@@ -40,6 +40,25 @@ def figures_in(step, pattern):
     return [(time, int(found[1])) for time, line in step["lines"] if (found := pattern.search(line))]
 
 
+def joined(loads):
+    """Loads that ran at once on several machines are one, with the worst of their latencies."""
+    results = [load["result"] for load in loads]
+    return {"step": max((load["step"] for load in loads), key=list(LOADS).index), "parts": loads,
+            "from": min(load["from"] for load in loads), "to": max(load["to"] for load in loads),
+            "result": {**{key: sum(result[key] for result in results) for key in ("requests", "requests_per_second")},
+                       "seconds": max(result["seconds"] for result in results),
+                       "latency": {key: max(result["latency"][key] for result in results) for key in ("p50_micros", "p99_micros")}}}
+
+
+def join_loads(steps):
+    groups = []
+    for load in (step for step in steps if step["step"] in LOADS):
+        if not groups or load["from"] >= groups[-1][0]["to"]:
+            groups.append([])
+        groups[-1].append(load)
+    return [*map(joined, groups), *(step for step in steps if step["step"] not in LOADS)]
+
+
 def typical(values):
     return f"{statistics.median(values):,.0f} ({max(values):,})" if values else ""
 
@@ -96,7 +115,7 @@ class Job:
     def __init__(self, folder, name, roles, tests):
         """`roles` gives the hosts of each, with production first. `tests` has the test databases' hosts, in order."""
         self.samples = {file.name.removesuffix(".samples.jsonl"): read([file]) for file in sorted(folder.glob("*.samples.jsonl"))}
-        self.steps = sorted((step for step in read(folder.glob("*steps.jsonl")) if step["job"] == name), key=lambda step: step["from"])
+        self.steps = join_loads(sorted((step for step in read(folder.glob("*steps.jsonl")) if step["job"] == name), key=lambda step: step["from"]))
         self.roles, self.tests = roles, tests
         known = {host for hosts in roles.values() for host in hosts}
         self.commands = [host for host in self.samples if host not in known] or roles["production"]
@@ -199,18 +218,18 @@ class Job:
 
     def lags(self, load, follow, stop):
         """By stretches of the load, up to the stop."""
-        sent, planners = figures_in(load, SENT), self.roles["planners"]
+        sent, planners = [figures_in(part, SENT) for part in load["parts"]], self.roles["planners"]
         series = [*([(lag["time"], lag[stage + "_seconds"]) for lag in follow["lags"]] for stage in ("sealing", "ordering")),
                   figures_in(follow, BEHIND),
                   [(sample["to"], sample["planner_live_mib"]) for host in set(planners) for sample in self.samples[host] if "planner_live_mib" in sample]]
-        first, last = sent[0][0], min(sent[-1][0], stop["from"])
+        first, last = sent[0][0][0], min(sent[0][-1][0], stop["from"])
         step, rows = (last - first) / STRETCHES, []
         for began in (first + number * step for number in range(STRETCHES)):
             def within(points):
                 return [(time, value) for time, value in points if began <= time <= began + step]
 
-            counts = within(sent)
-            rate = f"{(counts[-1][1] - counts[0][1]) / (counts[-1][0] - counts[0][0]):,.0f}" if len(counts) > 1 else ""
+            rates = [(counts[-1][1] - counts[0][1]) / (counts[-1][0] - counts[0][0]) for counts in map(within, sent) if len(counts) > 1]
+            rate = f"{sum(rates):,.0f}" if rates else ""
             cores = self.use(planners, began, began + step).rate(lambda sample: sample["programs"].get("planner", 0))
             rows.append([f"{began + step - first:,.0f}", rate, *(typical([value for _, value in within(each)]) for each in series), f"{cores:.1f}"])
         self.note("Following", first, last, **{"test servers": self.used(follow)}, planners=planners)

@@ -293,3 +293,13 @@ At production's pace on one server, 531c9353 ran the first 900,000 requests 0.7 
 | 6b4b1a34, eight followers in turn, 9,100 a second | Power lost on a planner. Two machines cut off from the recorders. Power lost on all three recorders at once. Power lost on a test machine, for good. | No mismatch, and 20 to 62 s behind. The stop took 27 s under load, and the verdict came after 45. |
 
 That last verdict was `inconclusive`, for one undecidable request, and so was the stored replay. A report's `INSERT … SELECT` had taken its snapshot beside a commit, and wrote a count of 1,074 for production's 1,073.
+
+## A rehearsal with replicas
+
+### The questions
+
+The full size is 180 million requests of `orders --rows 100000`, from 6,000 clients at 25,000 a second. One primary on these machines recorded 9,000. Before two hours are spent on it:
+
+1. With reads on replicas, what rate can be recorded? What share is that of the direct rate, and of gateways that do not record, now that reads are passive?
+2. Do four test servers follow 18 minutes at that rate, while a recorder, a planner and a test machine are killed, and raw streams are freed for want of room? What are the lags, the planner's heap, a recorder's bytes a request, and the times of the stop and the verdict?
+3. How near the limit is the stored capture on 8 servers and on 32, and what is the tail? Is a change to one row in a million found?
