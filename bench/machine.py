@@ -19,7 +19,7 @@ from heaps import live_mib
 
 INTERVAL, HEAP_INTERVAL = 2, 60
 TICK, PAGE = os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGE_SIZE")
-ROLE = re.compile(r"(load|capture|plan|restore|replay|report|production-gateway|test-gateway|recorder|planner|agent)(-[0-9]+)?")
+ROLE = re.compile(r"(load|capture|plan|restore|replay|report|production-gateway|replica-gateway|test-gateway|recorder|planner|agent)(-[0-9]+)?")
 WAITS = """SELECT coalesce(wait_event_type || ':' || wait_event, 'running'), count(*) FROM pg_stat_activity
            WHERE backend_type = 'client backend' AND state <> 'idle' AND pid <> pg_backend_pid() GROUP BY 1"""
 
