@@ -303,3 +303,163 @@ The full size is 180 million requests of `orders --rows 100000`, from 6,000 clie
 1. With reads on replicas, what rate can be recorded? What share is that of the direct rate, and of gateways that do not record, now that reads are passive?
 2. Do four test servers follow 18 minutes at that rate, while a recorder, a planner and a test machine are killed, and raw streams are freed for want of room? What are the lags, the planner's heap, a recorder's bytes a request, and the times of the stop and the verdict?
 3. How near the limit is the stored capture on 8 servers and on 32, and what is the tail? Is a change to one row in a million found?
+
+### The answer
+
+**The rate and the verdict's time are met, and the verdict is not.** 26,000 requests a second were recorded for 18 minutes, and the verdict came 33 s after the stop began.
+It was `inconclusive` on an unchanged server: no mismatch, but 105 undecidable requests, 100 of them reads on replicas. The follower was over a minute behind for 40% of the time.
+
+### The machines
+
+The build is efce76df, on PostgreSQL 15. The primary, three replicas, three client machines, the commands, two planners and each test server had 8 cores, and three recorders 2.
+Replicas and test servers had their gateways beside them. The study took 151 core-hours. **Every figure is one run.** Hosts took up to 5 of a machine's 8 cores, and changed by the minute.
+
+Each client machine ran 2,000 clients **and all the workload's jobs.** So there were 12 queue workers, 3 dashboards and 3 rollups, where one machine has 4, 1 and 1. That lengthens the critical path, and adds undecidable requests.
+
+### What can be recorded
+
+Flat out, for 25 to 45 s each. The connections are to the primary, and as many again went to the replicas. The servers' time is that of all four.
+
+| Connections | The primary's gateways | Load | Requests a second | Servers' µs a request |
+|---|---|---|---|---|
+| 1,020 | | Direct | 33,200 | 415 |
+| | Beside the clients | Not recorded | 35,700 | 370 |
+| | | Recorded | 20,700 | 519 |
+| | Beside the primary | Not recorded | 23,800 | 410 |
+| 420 | Beside the primary | Recorded | 21,400 | 479 |
+| | | Direct | 41,400 | 344 |
+| | Beside the clients | Not recorded | 41,500 | 350 |
+| | | **Recorded** | **44,200** | 387 |
+| 420, half an hour later | | Direct | 57,600 | 269 |
+| | Beside the clients | **Recorded** | **41,400** | 400 |
+| | | Direct | 47,000 | 314 |
+
+- The share of direct is 107% in one pair and 72% in the other, so **these machines do not settle the target of 80%.** The host took 0.2 of the primary's cores during the 44,200, and 1.7 during the 41,500.
+- The later recorded run shared the recorders with a replay. One more recorded run is left out, since its client machines were out of step.
+- The primary's processor is the limit. With 1,020 connections about 160 sessions queued for row locks, and recording kept 62%. Recorded flat out, the primary sent over 60 MB/s, against 17 at the pace below.
+
+### Following on four servers
+
+The capture began under load, in 32 s, and paused production for 63 ms. It has 28,109,954 requests, 60% of them on replicas. Clients' requests took 4.3 ms typically, and the slowest 1% over 600 ms.
+Lags are in seconds: the median, with the most in brackets. Each lost machine had all its programs killed, and started again a minute later.
+
+| Until second | Requests a second | Sealed | Ordered | Replayed | The ordering planner's live MiB | What happened |
+|---|---|---|---|---|---|---|
+| 111 | 25,882 | 7 (16) | 29 (41) | 70 (81) | 85 | The start, and the restores |
+| 221 | 25,998 | 4 (8) | 10 (15) | 88 (106) | 249 | Hosts took 2.5 and 3.8 cores from two test servers. |
+| 332 | 25,996 | 5 (11) | 10 (16) | 83 (118) | 259 | A recorder is lost. It caught up 7 s after its start. |
+| 442 | 26,011 | 5 (9) | 11 (15) | 46 (64) | 257 | An idle test machine is lost. |
+| 553 | 26,049 | 6 (9) | 11 (17) | 41 (59) | 263 | |
+| 663 | 26,002 | 5 (9) | 12 (17) | 30 (42) | 269 | A test machine is lost as its slice begins. Raw streams begin to be freed. |
+| 774 | 25,925 | 4 (9) | 14 (738) | 36 (47) | 254 | The planner is lost. The other went on from a checkpoint 10 s later. |
+| 884 | 25,744 | 6 (10) | 17 (37) | 50 (57) | 728 | A test machine is lost 4 s into its slice. |
+| 995 | 26,067 | 7 (10) | 10 (14) | 82 (108) | 275 | That slice begins again after 48 s. |
+| 1,105 | 25,916 | 8 (11) | 11 (25) | 56 (99) | 301 | |
+
+- The follower was 53 s behind at the median, and 118 s at most. The order has 12 s of that. A slice took 5 s to prepare and 19 s to replay, and the lag is that of the oldest unfinished one.
+- The 738 is a wrong reading: while a new planner loads, `capture show` gives the capture's length.
+- The first planner's heap was flat for ten minutes. The second's rose from 273 to 301 MiB in its last three, which is too short to call flat.
+- The recorders began with 4.7 GiB free. **Freeing began by itself** after 16 million requests, and they never had under 1.7 GiB.
+- A recorder took about 177 bytes a request until then, and held 105 after the stop: 65 of the capture, 33 of the plan and 5 of the run. The full size needs 17.6 GiB of its 23.8.
+
+| Seconds from the stop's start, under load | | |
+|---|---|---|
+| `capture stop` ends | 10 | 6 s pass before it reads the row changes. A planner goes on with production's scan. |
+| The follower has the last plan | 13 | |
+| Replayed | 29 | The last three slices |
+| **The verdict, and the command's end** | **33** | A follower in slices prints no earlier verdict. |
+| **The limit** | **2** | One segment at the best direct 269 µs a request, on 32 cores, with no scan |
+
+### The undecidable requests
+
+The follower and both stored runs had 105. The final state was equal, and 21,997,903 of 21,998,004 reads were compared. At this rate the full size has about 670.
+
+| Requests | Where | Statement | The capture's caveat, or what differed |
+|---|---|---|---|
+| 76 | Replicas | The dashboard's counts and sums over a minute of orders | "Ran while another session changed what it depends on". The first saw two orders too many. |
+| 24 | Replicas | 12 of `availability`, 7 of the tariff, 2 valuations and 3 others | "May have seen commits that no place in the order has together". The caveat has exactly 24. |
+| 2 | Primary | The upsert of a quote, with `freight_for` | Another freight, and mended |
+| 2 | Primary | The rollup | Counts that are higher by two, and mended |
+| 1 | Primary | The queue's `SKIP LOCKED` fetch | One row more |
+
+No cause is traced. For three statements of the second kind, the first example is from 10 to 25 s after the planner went on from its checkpoint. The primary's host began to take 2 to 3 cores at the same time.
+
+### The stored capture
+
+| Seconds from the command's start: half, 90%, last | 8 servers | 32 servers |
+|---|---|---|
+| Servers that had a template | 4 | 8 |
+| Base restored | 10, 23, 23 | 28, 33, 49 |
+| Loaded to the first cut | 29, 54, 54 | 47, 58, 94 |
+| Replayed | 294, 333, 333 | 131, 154, 199 |
+| **Verdict** | **340** | **206** |
+| **The limit,** at 269 µs a request | **118** | **30** |
+| Times the limit | 2.9 | 7.0 |
+| Slices, and the median's requests a second | 32; 17,400 | 64; 15,400 |
+| The median server's seconds between its slices | 38 | 19 |
+| Second tries | None | 5, of which 4 won |
+| A request's µs in the server, the gateway and the agent | 221, 91, 29 | 334, 171, 38 |
+| A read of the replicas: typical, and the slowest 1% | 0.8 ms; 19 ms | 1.0 ms; 19 ms |
+| Why the last was last | Its host took 3 cores, so its first slice ran for 279 s, against 80 to 172. It got no second try, and the others had ended 32 s before it. | A host took 3 cores from the first try, and 1.1 from the second. No third began, though 30 servers were idle for its last 35 s. |
+
+The limit is soft, since the direct time includes three replicas' replay of the log. The command's host took 3 to 4 cores during the run on 32.
+
+| Mean cores | Machines × cores | Computing | Network interrupts | On disk | Taken by the host | Idle | By program | Waiting for |
+|---|---|---|---|---|---|---|---|---|
+| Recording | primary, 1 × 8 | 4.4 | 0.2 | 0.1 | 0.7 | 2.4 | server 3.1 | The pace |
+| | replicas, 3 × 8 | 3.8 | 0.4 | 0.1 | 0.5 | 3.1 | server 2.1 | The pace |
+| | clients, 3 × 8 | 2.9 | 0.5 | 0.0 | 0.6 | 4.0 | load 1.1, PgBouncer 0.8, gateway 0.7 | The pace |
+| | recorders, 3 × 2 | 0.2 | 0.0 | 0.0 | 0.1 | 1.7 | | |
+| Following | planners, 2 × 8 | 1.1 | 0.0 | 0.0 | 0.2 | 6.7 | One does nearly all. | The next manifest |
+| | test, 4 × 8 | 3.2 | 0.2 | 0.0 | 0.5 | 4.0 | server 1.8, gateway 0.8, agent 0.2 | The graph, and the next segment |
+| Stored, until half were loaded | test, 8 × 8 | 3.1 | 0.1 | 0.0 | 0.2 | 4.7 | server 1.2, gateway 1.0 | |
+| | test, 32 × 8 | 2.5 | 0.1 | 0.0 | 0.2 | 5.2 | server 1.0, gateway 0.8 | |
+| Then until 90% had replayed | test, 8 × 8 | 4.1 | 0.2 | 0.0 | 0.6 | 3.0 | server 2.4, gateway 1.0, agent 0.3 | The graph |
+| | test, 32 × 8 | 3.8 | 0.2 | 0.0 | 0.4 | 3.6 | server 2.2, gateway 1.0, agent 0.3 | The graph |
+
+On 8 servers, requests spent 63,000 s in the database, 737,000 s on the graph and 32,000 s in the replayer. The critical path has 752,172 steps, or 2.7% of the requests, and 60% of them wait for all of `jobs`.
+
+### A planted change
+
+Slices restore for themselves, so we changed the servers. In each one's `template0`, `round(numeric, int)` gave a cent more for one value in 30,000, and logged that.
+On 32 servers the run listed **37 mismatches, and the servers had logged 38 calls,** one of which two slices ran. All were a cent too high: 27 reads and 10 writes, or 1.3 in a million requests. The first showed after 83 s, and the verdict after 171.
+
+The verdict was `inconclusive`, and not `regressions`. The restore had seen that the routine differs, and named it as a likely cause. A second reason was the request that differed as it ran beyond its slice, although the next slice lists it as a mismatch.
+
+### Wrong guesses
+
+- We expected a gateway beside the primary to be fastest, since its probes then cross no network. It halved the rate. It takes 1.2 to 1.4 of the cores that are the limit, which does not explain all of that.
+- We began with 1,020 connections, since more had helped one primary. With 420, recording was twice as fast.
+
+### The worst gaps, in order
+
+| | Gap | Its size | What stands in the way |
+|---|---|---|---|
+| 1 | An unchanged server is `inconclusive` | 105 requests in 28 million | An aggregate on a replica beside many commits, and reads with no sure place. Five on the primary would remain without replicas. |
+| 2 | A slow machine sets the follower's lag and the tail | Over a minute for 40% of the time. 32 s of 340, and 45 s of 206. | A first round's slice is a 16th of the capture, and cannot be divided once it runs. A second try starts it from the beginning, and may land on another slow machine. |
+| 3 | A slow planner keeps the order | In a trial it fell 97 s behind, and the stop waited over 45 s | Its host took 4 to 5 cores. The other planner was idle, and takes over only from one that is lost. We replaced the machine. |
+| 4 | Test servers are 40% idle while they replay | 15,000 to 17,000 requests a second each | The graph, mostly the queue's fetches |
+| 5 | Fixed work on many servers | 47 s of 206 until half were loaded, and 19 s between slices | Each server restores the base, and loads every row change up to its cuts. |
+| 6 | One mismatch beyond a slice's end makes the run `inconclusive` | 1 of 37 did | It is not held against what the next slice found. |
+| 7 | Wrong figures | | `capture show`'s lag while a planner loads. The timeline of a follower in slices gives production up to 13 million requests a second. |
+
+### The full-size run
+
+Use the layout above with **eight** test servers, since four fall behind when two are slow. Before the start, load each machine for a few seconds, and replace a planner or a primary whose host takes cores.
+`H` is `bench/postgres-hosts --cluster FOLDER --logs LOGS`, and `HOST` is the machine that runs the line.
+
+    $H layout --production primary --replicas replica{1..3} --gateways client{1..3} \
+      --planners planner{1,2} --recorders recorder{1..3} --tests test{1..8}
+    $H up HOST --data DATA --connections 1200                  # everywhere, the primary first
+    L="--clients 2000 --pool 140 --rows 100000"
+    $H load init $L --clients 50 --init --direct --seconds 1   # once
+    $H load full $L --direct --seconds 30 --seed N             # on all client machines at once, for the limit
+    L="$L --via HOST --rate 8100 --seconds 7320 --seed M"      # every seed differs
+    $H capture full $L --lead 12                               # on client1
+    $H load full $L                                            # on client2 and client3, at the same time
+    $H follow full --slices auto --speed max                   # on the commands' machine, at the same time
+    $H stop full                                               # there, 7,240 s later
+    $H replay full --slices auto --speed max
+
+The jobs add about 750 requests a second to the rate. `up` sets `max_slot_wal_keep_size`. After a machine is killed, delete `LOGS/HOST.pid` before `up`, or it gets no sampler.
+The rehearsal also had a fourth gateway on the primary, which the long run did not use. Freeing should begin by itself after about 80 million requests. By proportion the stored replay takes about 36 minutes.
