@@ -670,6 +670,7 @@ Each entry says what the problem was, what was tried, and why one option won. An
 - [A failed fetch loses its cursor](failed-fetch-loses-its-cursor.md)
 - [A statement that failed met a lost session's advisory lock](failed-waiter-met-a-lost-lock.md)
 - [A failure met the lock of its own waiter](waiter-behind-a-failing-waiter.md)
+- [A key check shared a row with FOR UPDATE](key-check-shares-a-locked-row.md)
 - [A lock beside a take had no edge to it](lock-beside-a-take.md)
 - [A fault of the test server was called a regression](faults-of-the-test-server.md)
 - [A FETCH without a count was no limit](fetch-without-a-count.md)

@@ -9,6 +9,9 @@ public final class Locking {
   /** It may wait for a lock and then not keep it. */
   public boolean mayWaitWithoutKeeping;
 
+  /** It locks rows FOR UPDATE, which keeps out even a foreign key's check. */
+  public boolean forUpdate;
+
   /** The tables in which it skips locked rows. */
   public final Set<Table> skipping = new LinkedHashSet<>(0);
 

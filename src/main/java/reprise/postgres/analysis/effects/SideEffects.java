@@ -41,6 +41,7 @@ public final class SideEffects {
     to.advisory.awaits |= inner.advisory.awaits;
     to.advisory.keeps |= inner.advisory.keeps;
     to.advisory.keys.include(inner.advisory.keys);
+    to.locking.forUpdate |= inner.locking.forUpdate;
     to.locking.analyzes |= inner.locking.analyzes;
     to.locking.skipping.addAll(inner.locking.skipping);
     to.locking.mayWaitWithoutKeeping |=

@@ -46,6 +46,7 @@ public final class Table {
   public static final String LARGE_OBJECTS = "large objects";
 
   public static final String UNIQUE_VALUES = "#unique values";
+  public static final String KEY_CHECKS = "#key checks";
 
   /** A foreign key from another table to this one. */
   public record Child(Table table, Catalog.ForeignKey key) {}
@@ -120,7 +121,7 @@ public final class Table {
   public Table(String name) {
     this.name = name;
     steadyLine = name + "#steady columns";
-    checksLine = name + "#key checks";
+    checksLine = name + KEY_CHECKS;
     uniqueLine = name + UNIQUE_VALUES;
   }
 

@@ -110,6 +110,7 @@ public record Queries(Analysis analysis) {
       long exposed = alone ? keys.exposed(rows, own) : source.used;
       var lock = new Effects.Access(table, Effects.Mode.LOCK, rows, source.used, exposed, 0, own);
       analysis.add(lock);
+      analysis.effects.locking.forUpdate |= locking.forUpdate();
       boolean shown = outermost && showsAllItLocks(source, scope);
       analysis.selections.ofSource(
           lock, keys, shown ? Selection.Reach.SHOWN : Selection.Reach.MATCHING);

@@ -52,6 +52,9 @@ public final class ActionState {
   /** Whether a failure was tried while it ran, which may have held a lock that it needs. */
   public boolean behindFailure;
 
+  /** Whether production granted it a row beside a lock that keeps it out in a replay. */
+  public boolean sharedItsLock;
+
   /** Whether a commit changed what it read with no lock, before it ended. */
   public boolean overtaken;
 

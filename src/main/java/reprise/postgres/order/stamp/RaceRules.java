@@ -10,6 +10,7 @@ import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.doubt.Mender;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.output.PendingStep;
+import reprise.postgres.sql.text.Verb;
 
 /**
  * Decides what a race puts in doubt. A race is <i>contained</i> if the statement only locks rows,
@@ -54,7 +55,7 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
     if (open) {
       reasons.add(action.stamping.raceDoubt());
     }
-    return Race.NONE;
+    return action.stamping.sharedItsLock && reasons.isEmpty() ? Race.SHOWN : Race.NONE;
   }
 
   /** Completes a statement's last step, once its doubts and its mending are in it. */
@@ -75,9 +76,12 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
       doubts.causeTaints.noteContained();
     }
     action.stamping.inDoubt = !reasons.isEmpty() || action.transaction.stamping.races() != 0;
-    if (action.stamping.contained
-        ? writesNothing(action)
-        : race != Race.NONE && action.stamping.raceEndsWithItsTransaction()) {
+    // A query that may wait in vain leaves its transaction whole.
+    boolean mayTimeOut = action.stamping.sharedItsLock && action.verb == Verb.DATA;
+    if (((action.stamping.contained || mayTimeOut) && writesNothing(action))
+        || (!action.stamping.contained
+            && race != Race.NONE
+            && action.stamping.raceEndsWithItsTransaction())) {
       action.transaction.stamping.block = true;
       step.directions.action = Directions.Action.LAST_TRY;
       step.directions.flags.add(Directions.Flag.CHOOSES_ROWS);

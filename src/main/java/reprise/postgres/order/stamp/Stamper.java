@@ -21,6 +21,7 @@ import reprise.postgres.directions.Directions;
 import reprise.postgres.order.bypass.RecordedXids;
 import reprise.postgres.order.bypass.VisibilityHorizons;
 import reprise.postgres.order.doubt.DeferredCode;
+import reprise.postgres.order.doubt.DoubleGrants;
 import reprise.postgres.order.doubt.DoubledKeys;
 import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.doubt.ExistenceChecks;
@@ -77,6 +78,7 @@ public final class Stamper {
   private final Deferrals deferrals = new Deferrals(this);
   private final LateCauses lateCauses;
   private final DeferredCode deferredCode = new DeferredCode();
+  private final DoubleGrants doubleGrants = new DoubleGrants();
   private final DoubledKeys doubledKeys = new DoubledKeys();
   private final ExistenceChecks existenceChecks = new ExistenceChecks();
   private final List<Tracker> trackers;
@@ -188,6 +190,7 @@ public final class Stamper {
     running.add(action, start);
     places.begin(action, start);
     tries.begin(action);
+    doubleGrants.begin(action);
     if (action.tooLate) {
       return;
     }
@@ -273,6 +276,7 @@ public final class Stamper {
     Placement placement = places.end(action);
     beforeStepOf(action);
     doubledKeys.follow(action);
+    action.stamping.sharedItsLock = doubleGrants.end(action);
     boolean early = action.stamping.endedUnderLock && isLockedByOthers(action);
     action.stamping.skippedItsWork = existenceChecks.skippedBesideACommit(action);
     action.transaction.stamping.block |= action.stamping.skippedItsWork;

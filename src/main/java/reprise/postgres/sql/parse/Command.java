@@ -28,13 +28,15 @@ public sealed interface Command {
   }
 
   /** What a query's FOR UPDATE and FOR SHARE clauses do. {@code keyOnly} is FOR KEY SHARE. */
-  record Locking(boolean locks, boolean keyOnly, boolean skipsLocked, List<String> of) {
-    public static final Locking NONE = new Locking(false, false, false, List.of());
+  record Locking(
+      boolean locks, boolean forUpdate, boolean keyOnly, boolean skipsLocked, List<String> of) {
+    public static final Locking NONE = new Locking(false, false, false, false, List.of());
 
     public Locking and(Locking other) {
       boolean ofAll = (locks && of.isEmpty()) || (other.locks && other.of.isEmpty());
       return new Locking(
           locks || other.locks,
+          forUpdate || other.forUpdate,
           keyOnly || other.keyOnly,
           skipsLocked || other.skipsLocked,
           ofAll ? List.of() : Stream.concat(of.stream(), other.of.stream()).toList());
@@ -42,7 +44,7 @@ public sealed interface Command {
 
     /** Without OF, whose names mean nothing in a view or a subquery. */
     public Locking ofAll() {
-      return new Locking(locks, keyOnly, skipsLocked, List.of());
+      return new Locking(locks, forUpdate, keyOnly, skipsLocked, List.of());
     }
 
     /** As it applies to the item of FROM with that name. */

@@ -60,6 +60,7 @@ final class QueryTrees {
             locking.and(
                 new Locking(
                     true,
+                    clause.KEY() == null && clause.SHARE() == null,
                     keyOnly,
                     clause.LOCKED() != null,
                     Nodes.names(clause.schema_qualified_name())));
