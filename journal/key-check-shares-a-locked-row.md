@@ -8,7 +8,8 @@ The check then takes the old version too. No order of the two lets a replay hold
 The first guess was one of this release's shortcuts. But the staged case gives the same message on the last release. CI's capture was not kept, so it is an inference that this was its cause.
 That round has all the statements for it. Eighteen more captures of it did not stop. A denser load of just those statements, with nothing staged, stopped the last release in 2 runs of 2, and finished in 2 of 2 with the fix.
 
-**Fix.** `DoubleGrants` finds a check and a `FOR UPDATE` of one row that ran at once, and of which both had ended before either lock was freed. Both count as races. A query that only locks runs under a savepoint, so its timeout costs one undecidable request.
+**Fix.** `DoubleGrants` finds a check and a `FOR UPDATE` of one row that ran at once, and of which both had ended before either lock was freed. Both count as races. A query that only locks runs under a savepoint, and so does `SET CONSTRAINTS`, so a timeout costs one undecidable request.
+At first only the query did, and the case failed when the check came second in a replay and lost its transaction.
 A deferred check at a commit already counted as a race.
 
 **Left.** The run finishes, and is `inconclusive` until what waited is accepted. A write that times out loses its transaction, and all that then differs is undecidable.

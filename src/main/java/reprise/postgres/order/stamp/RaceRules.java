@@ -10,7 +10,6 @@ import reprise.postgres.order.doubt.Doubts;
 import reprise.postgres.order.doubt.Mender;
 import reprise.postgres.order.model.Action;
 import reprise.postgres.order.output.PendingStep;
-import reprise.postgres.sql.text.Verb;
 
 /**
  * Decides what a race puts in doubt. A race is <i>contained</i> if the statement only locks rows,
@@ -76,12 +75,14 @@ record RaceRules(Doubts doubts, @Nullable Mender mender) {
       doubts.causeTaints.noteContained();
     }
     action.stamping.inDoubt = !reasons.isEmpty() || action.transaction.stamping.races() != 0;
-    // A query that may wait in vain leaves its transaction whole.
-    boolean mayTimeOut = action.stamping.sharedItsLock && action.verb == Verb.DATA;
-    if (((action.stamping.contained || mayTimeOut) && writesNothing(action))
-        || (!action.stamping.contained
-            && race != Race.NONE
-            && action.stamping.raceEndsWithItsTransaction())) {
+    // What writes nothing can time out under a savepoint, and leave its transaction whole.
+    boolean mayTimeOut =
+        action.stamping.sharedItsLock
+            && (writesNothing(action) || action.footprint.effects.setsConstraints());
+    if (mayTimeOut
+        || (action.stamping.contained
+            ? writesNothing(action)
+            : race != Race.NONE && action.stamping.raceEndsWithItsTransaction())) {
       action.transaction.stamping.block = true;
       step.directions.action = Directions.Action.LAST_TRY;
       step.directions.flags.add(Directions.Flag.CHOOSES_ROWS);
