@@ -6,7 +6,7 @@
 The check then takes the old version too. No order of the two lets a replay hold both. This fits [the lock timeout that was never explained](postgres-races.md#table-locks).
 
 The first guess was one of this release's shortcuts. But the staged case gives the same message on the last release. CI's capture was not kept, so it is an inference that this was its cause.
-That round has all the statements for it. Eighteen more captures of it did not stop. A denser load of just those statements, with nothing staged, stopped the last release in 2 runs of 2, and finished in 2 of 2 with the fix.
+That round has all the statements for it. Eighteen more captures of it did not stop. A denser load of just those statements, with nothing staged, stopped the last release in 2 runs of 2, and 1 of 3 with the fix. That one was not traced.
 
 **Fix.** `DoubleGrants` finds a check and a `FOR UPDATE` of one row that ran at once, and of which both had ended before either lock was freed. Both count as races. A query that only locks runs under a savepoint, and so does `SET CONSTRAINTS`, so a timeout costs one undecidable request.
 At first only the query did, and the case failed when the check came second in a replay and lost its transaction.

@@ -10,7 +10,7 @@ clients <<'PY'
 import signal
 start()
 updater, other = login('postgres'), login('postgres')
-process = b.execute('SELECT pg_backend_pid()').fetchone()[0]
+process = b.connection.info.backend_pid
 def waits_for_row_2():
     with psycopg.connect(os.environ['DIRECT'], autocommit=True) as server:
         blockers = server.execute('SELECT pg_blocking_pids(%s)', [a.connection.info.backend_pid]).fetchone()[0]
